@@ -245,6 +245,14 @@ class AlertsTest(unittest.TestCase):
         self.results[1]["partial"] = ["a"]
         self.assertIn("may be where it was seen", self.faults_of(*events))
 
+    def test_an_alert_outlasts_a_switch_that_went_missing_while_its_key_was_a_row(self):
+        quiet = {"affected": [missing("a")], "suspects": [], "suspects_complete": True}
+        self.results[3] = self.results[4] = self.results[2] | quiet
+        self.results[2] = self.results[1] | quiet | {"suspects": ROWS[:1]}
+        end = ("end", 4, {"reason": "no_longer_seen"})
+        self.assertEqual(self.faults_of(("start", 1)), "")
+        self.assertIn("may be where it was seen", self.faults_of(("start", 1), end))
+
     def test_a_window_with_incomplete_suspects_starts_the_hold_again(self):
         quiet = {"affected": [missing("a")], "suspects": [], "suspects_complete": True}
         self.results[1] = self.results[1] | quiet | {"suspects": ROWS[:1]}

@@ -1,11 +1,11 @@
-# Removing a flood's switch ended its alert as `cleared`
+# An alert was `cleared` though a removed switch still carried its attack
 
-**Found by.** An independent model tester.
+**Found by** an independent model tester (`ledger`).
 
-**How it showed.** The switch that carried a flood died and was removed. The alert was `cleared`, though nobody had measured the flood's end.
+**How it showed.** The switch with most of an attack was removed, and the rest fell under the threshold a window later. The alert ended as `cleared`, where a drain gives `switch_drained`.
 
-**Cause.** Results name drained switches, but not removed ones, and alerts went by the results alone.
+**Cause.** A removal was compared with the key's last window, and a drain with the alert's first. A unit test expected that outcome.
 
-**Fix.** The alerter reads from the plan's members when a switch last left. A key that has not been seen since ends as `switch_drained`. One that was seen after the removal can still clear, and a switch that only moves does not count.
+**Fix.** Both are compared with the first. A removal no longer counts once its switch is back.
 
-**Test.** `AlertRulesTest.AKeyThatWentWithARemovedSwitchIsNotCleared` covers the rule. Only the tester's script covered the reading of the members.
+**Tests.** `AlertRulesTest.AKeyThatWentWithARemovedSwitchIsNotCleared`, whose expectation for a removal during the attack was reversed, and `LongMembersTest.ASwitchCountsInEachOfItsTerms`.

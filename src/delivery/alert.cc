@@ -18,6 +18,7 @@ void VisitPlainMembers(auto& alert, const auto& visit) {
   visit("absent_since", alert.absent_since, fresh.absent_since);
   visit("unseen_since", alert.unseen_since, fresh.unseen_since);
   visit("quiet_since", alert.quiet_since, fresh.quiet_since);
+  visit("back_since", alert.back_since, fresh.back_since);
   visit("values", alert.values, fresh.values);
   visit("exact", alert.exact, fresh.exact);
   visit("course", alert.course, fresh.course);
@@ -27,6 +28,7 @@ void VisitPlainMembers(auto& alert, const auto& visit) {
   visit("shared_by", alert.listed.shared_by, fresh.listed.shared_by);
   visit("named", alert.listed.named, fresh.listed.named);
   visit("prefixes", alert.listed.prefixes, fresh.listed.prefixes);
+  visit("untold", alert.listed.untold, fresh.listed.untold);
   visit("has_new_labels", alert.has_new_labels, fresh.has_new_labels);
   const bool ended = alert.phase == Phase::kEnded;
   visit(ended ? "end" : "suspect_values", alert.of_phase.text, fresh.of_phase.text);

@@ -60,7 +60,7 @@ struct Course {
   std::string values;       // Its last. Like the peak, empty if they are not known.
   bool exact = false;       // Or else those are lower bounds.
   std::string peak;         // Each column's largest value.
-  bool peak_exact = false;  // The key has never been in doubt.
+  bool peak_exact = false;  // No result has had the key in doubt.
   bool operator==(const Course&) const = default;
 };
 
@@ -77,7 +77,8 @@ struct ListedKeys {
   std::string unseen;     // Any Unseen::patterns of its latest event.
   std::string shared_by;  // Likewise, SharedKeys::Cover.
   NamedBuckets named;
-  std::string prefixes;  // A PrefixList's text, of all its events.
+  std::string prefixes;  // A PrefixList's text, of all its victims so far.
+  bool untold = false;   // No event has had some of those.
   bool operator==(const ListedKeys&) const = default;
 };
 
@@ -97,12 +98,13 @@ struct Alert {
   Window absent_since = kNever;  // The first of an unbroken run of windows that count as absence.
   Window unseen_since = kNever;  // The same for those in which it is neither a row nor suspected.
   Window quiet_since = kNever;   // The same for those in which the switches that reported lack it.
+  Window back_since = 0;         // From it, the switches that may have hidden the key are back.
   std::string values;            // As of its latest event.
   bool exact = false;            // Or else those are lower bounds.
   Course course;
   Nanos began = kNever;  // The start of the query's own window that ends with `since`.
   Absence absence = Absence::kCleared;
-  std::string id;  // Only if it does not follow from its present key.
+  std::string id;  // Only if it does not follow from its present key and `since`.
   PhaseText of_phase;
   ListedKeys listed;
   bool has_new_labels = false;  // Since its latest event.

@@ -1,6 +1,7 @@
 #include "delivery/alert.h"
 
 #include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -32,8 +33,17 @@ TEST(StoredAlert, GoesOnFromEachPhaseAsInTheLastRelease) {
     for (const auto& [key, alert] : alerts.by_key) phases.insert(alert.phase);
     const Config config{.alert_start_hold = step["start_hold"].get<Nanos>() * kSecond};
     const ResultView result = ResultView::Of(step["result"]).value();
+    // That release ended such an alert, though the switch may still carry its attack.
+    if (absl::StrContains(step["events"].dump(), "no_longer_seen") &&
+        alerts.outages.BeganIn(alerts.by_key.begin()->second.since + 1, kNever)) {
+      EXPECT_THAT(AdvanceAlerts(config, "q", step["result"]["window"], result, alerts),
+                  testing::IsEmpty());
+      EXPECT_EQ(alerts.by_key.size(), 1);
+      continue;
+    }
     EXPECT_EQ(Json(AdvanceAlerts(config, "q", step["result"]["window"], result, alerts)),
               step["events"]);
+    alerts.outages.dated_from = kNever;  // That release lacks it.
     EXPECT_EQ(alerts, UnpackRecorded<QueryAlerts>(step["after"])) << step;
   }
   EXPECT_THAT(phases,

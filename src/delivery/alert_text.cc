@@ -56,8 +56,8 @@ std::string DescribeAlert(const Config& config, const std::string& query, const 
       IdOf(query, key, alert), Json(query).dump(), alerts.version, alerts.labels, key, alert.values,
       alert.exact, alert.IsSuspected() ? "suspected" : "certain", alert.since, FormatInstant(began),
       last, static_cast<double>(duration) / kSecond,
-      alert.course.peak.empty() ? "null" : alert.course.peak, alert.course.peak_exact,
-      ScopeMembers(alerts),
+      alert.course.peak.empty() ? "null" : alert.course.peak,
+      alert.course.peak_exact && alert.phase != Phase::kEarly, ScopeMembers(alerts),
       alert.listed.unseen.empty() ? "" : R"(,"unseen":)" + alert.listed.unseen,
       alert.listed.shared_by.empty() ? "" : R"(,"shared_by":)" + alert.listed.shared_by,
       alert.listed.prefixes.empty() ? "" : R"(,"prefixes":)" + alert.listed.prefixes);

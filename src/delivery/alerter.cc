@@ -371,7 +371,7 @@ Saving Alerter::SavingOf(const std::string& query, Window window, bool may_wait)
 
 // Nothing else reads or changes the query's alerts until its turn is over.
 Judging Alerter::LendAlerts(const AlertBacklog::Turn& turn) {
-  Judging judging{.recalls = turn.recalls, .level = Level()};
+  Judging judging{.recalls = turn.recalls, .level = Level(), .outages = OutagesOf(turn.query)};
   if (const auto open = open_.find(turn.query); open != open_.end()) {
     auto by_key = std::exchange(open->second.by_key, {});
     judging.alerts = open->second;
@@ -419,7 +419,8 @@ Circumstances Alerter::CircumstancesOf(const Record& record) const {
       .token_labels = token_labels_};
   const control::SharedSnapshot& latest = latest_.Cached();
   if (!latest) return circumstances;
-  circumstances.last_removal = plan::LastRemoval(latest->plan->members, record.window);
+  circumstances.last_removal = plan::LastRemoval(
+      latest->plan->members, PeriodOf(record.query).FirstOf(record.window), record.window);
   const auto& first_versions = latest->catalog.first_versions;
   if (first_versions.contains(record.query))
     circumstances.first_version = first_versions.at(record.query);
@@ -432,7 +433,8 @@ Judging Alerter::JudgingOf(const SharedRecord& record) const {
   return {.alerts = AlertsOf(record->query),
           .results = {{record, CircumstancesOf(*record)}},
           .saving = SavingOf(record->query, record->window, false),
-          .level = Level()};
+          .level = Level(),
+          .outages = OutagesOf(record->query)};
 }
 
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
@@ -475,6 +477,7 @@ bool Alerter::Apply(Batch& batch, const std::string& query, Effect& effect) {
   if (!Add(batch, query, effect.last, effect, query)) return false;
   batch.relabels |= effect.relabels;
   last_judged_[query] = effect.last;
+  if (effect.outages) KeepOutages(query, *std::move(effect.outages));
   if (open_.contains(query)) awaited_[query] = WindowAfter(query, effect.last);
   return true;
 }
@@ -676,6 +679,7 @@ void Alerter::Stop() {
   subscription_.reset();
   notices_.reset();
   last_judged_.clear();
+  outages_.clear();
   pending_.clear();
   judged_.reset();
   pages_.clear();

@@ -139,8 +139,11 @@ class Step {
       const Alert fresh{.since = window_};
       const Alert& alert = is_new ? fresh : open->second;
       const Transition transition = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
-      if (transition.announcement == Announcement::kNothing || AwaitsWholePast(notice, key))
+      if (AwaitsWholePast(notice, key)) continue;
+      if (transition.announcement == Announcement::kNothing) {
+        if (!is_new) AddProof(key, sighting, open->second);
         continue;
+      }
       if (is_new) load.Add(key, sighting.values.dump());
       if (!is_new || load.Fits()) See(key, sighting, false);
     }
@@ -157,7 +160,7 @@ class Step {
     if (!result.HasKeysInDoubt() || !result.DrainedEarlier().empty())
       FollowNames(result.DrainedEarlier(), window_, alerts_.drained_earlier_since);
     EndRegrouped(result, covered, present);
-    alerts_.outages.Note(result, window_);
+    NoteOutages(result);
     const bool keys_take_turns = NamesOnlySome(result);
     // A key can also vanish from the suspects because its past is in doubt.
     const bool lacks_only_switches = result.SuspectsAreComplete() &&
@@ -167,12 +170,15 @@ class Step {
     const bool is_estimated = result.SoleEstimate() != nullptr;
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {
-      if (HasPlace(alert) || present.contains(key) || alert.phase == Phase::kEnded) return false;
-      if (!InDoubt(result, covered, key)) return Miss(key, alert);
+      if (steady_.contains(&alert) || present.contains(key) || alert.phase == Phase::kEnded)
+        return false;
+      const bool in_doubt = InDoubt(result, covered, key);
+      if (in_doubt && alert.since <= window_) alert.course.peak_exact = false;
+      if (alert.phase == Phase::kEarly) return LoseProof(alert);
+      if (!in_doubt) return Miss(key, alert);
       if (alert.IsSuspected()) return LoseSuspect(result, key, alert, keys_take_turns);
       alert.absent_since = kNever;
-      alert.course.peak_exact = false;
-      const bool lost_link = result.LinkFailedIn(alert.since + 1, window_);
+      const bool lost_link = result.LinkFailedIn(alerts_.outages.FirstDuring(alert.since), window_);
       if (!lingering.contains(key))
         return Doubt(key, alert, (lacks_only_switches && !lost_link) || is_estimated, is_estimated);
       alert.unseen_since = alert.quiet_since = kNever;
@@ -188,6 +194,18 @@ class Step {
     // Any alert that is open now may rest on what these counted, however old their drain is.
     for (const std::string& name : result.PartlyDrained())
       alerts_.drained_since[name] = window_ + 1;
+  }
+
+  // A window that has had an event cannot have another, so the next one tells of its other victims.
+  void TellOfVictims() {
+    for (auto& [key, alert] : alerts_.by_key) {
+      if (!alert.listed.untold || !alert.IsFiring() || alert.announced >= window_) continue;
+      Alert latest = alert;
+      latest.TakeLastValues();
+      Emit("update", key, latest);
+      alert.announced = window_;
+      alert.listed.untold = false;
+    }
   }
 
   // The windows from `first` up to this one had no packets, and so no results.
@@ -210,10 +228,37 @@ class Step {
  private:
   // For a result that may lack a key which its notice had, as when another node has made it.
   void LeaveEarlyPhase(Alert& alert) const {
-    if (alert.phase == Phase::kEarly && !IsAhead(alert)) alert.phase = Phase::kCertain;
+    if (alert.phase != Phase::kEarly || IsAhead(alert)) return;
+    alert.phase = Phase::kCertain;
+    alert.course.peak_exact = false;
   }
 
-  // Whether a later window's notice has started it. This window then has no say in it.
+  // For an early alert whose key the result lacks. Always false, as that ends no alert.
+  bool LoseProof(const Alert& alert) {
+    // A switch that proved the key must be among those that are missing, whatever came before.
+    if (alert.since == window_)
+      alerts_.outages.dated_from = std::min(alerts_.outages.dated_from, window_);
+    return false;
+  }
+
+  // For a notice that causes no event.
+  void AddProof(const std::string& key, const Sighting& sighting, Alert& alert) {
+    if (IsAhead(alert)) return Backdate(key, sighting, /*exact=*/true, alert);
+    AddVictims(key, alert);
+    if (alert.course.window == window_) RaisePeak(alert.course, sighting.values);
+  }
+
+  // For a window that the alert's start has passed, and that would have started it.
+  void Backdate(const std::string& key, const Sighting& sighting, bool exact, Alert& alert) {
+    alert.id = IdOf(query_, key, alert);
+    alert.since = std::min(alert.since, window_);
+    alert.began = std::min(alert.began, Start(window_));
+    alert.course.peak_exact &= exact;
+    AddVictims(key, alert);
+    if (!sighting.suspected) RaisePeak(alert.course, sighting.values);
+  }
+
+  // Whether a later window's notice has started it. This window can then only add to it.
   bool IsAhead(const Alert& alert) const {
     return alert.phase == Phase::kEarly && alert.announced > window_ &&
            alert.announced <= window_ + kMostResultsPassed;
@@ -401,40 +446,39 @@ class Step {
     const auto [entry, added] = alerts_.by_key.try_emplace(
         key, Alert{.since = window_, .course = {.peak_exact = true}, .began = Start(window_)});
     Alert& alert = entry->second;
-    if (alert.phase == Phase::kEnded || IsAhead(alert) ||
-        (alert.phase == Phase::kEarly && sighting.suspected))
+    if (IsAhead(alert)) return Backdate(key, sighting, exact, alert);
+    if (alert.phase == Phase::kEnded || (alert.phase == Phase::kEarly && sighting.suspected))
       return;
-    // Its notice was all that had put it in doubt.
-    if (alert.phase == Phase::kEarly && alert.since == window_) alert.course.peak_exact = true;
     if (alert.phase == Phase::kSuspected && alert.since == window_ && !sighting.suspected)
       course_bytes_ -= std::exchange(alert.course, {.peak_exact = true}).Bytes();
     const auto [next, announcement] = TransitionOf(alert.phase, EvidenceOf(sighting, alert));
-    const bool is_back = NoteSeen(alert, exact);
+    // It is for the window's result to say whether a proof's peak is in doubt.
+    const bool is_back = NoteSeen(alert, exact || next == Phase::kEarly);
     const bool has_new_labels = std::exchange(alert.has_new_labels, false);
     const bool may_tell = announcement != Announcement::kNothing;
     const std::string new_keys =
         may_tell ? sighting.shared.NameNew(window_, alert.listed.named) : "";
-    const PrefixList prefixes = may_tell ? PrefixesOf(key, alert) : PrefixList();
+    const std::string more_prefixes = AddVictims(key, alert);
     const bool is_news = announcement == Announcement::kUpdate || is_back || has_new_labels ||
-                         !new_keys.empty() || sighting.HasMoreUnseen(alert) ||
-                         (!prefixes.text.empty() && prefixes.text != alert.listed.prefixes);
+                         !new_keys.empty() || sighting.HasMoreUnseen(alert) || alert.listed.untold;
     // An alert that has been announced as certain takes its values only from rows.
     if (announcement == Announcement::kSuspicionIfNews) {
       const PhaseText told =
           alert.of_phase.text.empty() ? PhaseText{alert.values, alert.announced} : alert.of_phase;
-      if (!is_news && !IsStale(told.text, told.window, sighting)) return;
+      // Receivers may drop a suspected event, so the victims get a certain one.
+      if (alert.listed.untold || (!is_news && !IsStale(told.text, told.window, sighting))) return;
       alert.phase = next;
       return SuspectAgain(key, alert, sighting, new_keys);
     }
     // A suspect's values bound nothing, unless it was an exact row with too little past.
-    if (alert.IsSuspected() && !sighting.suspected && !alert.course.peak_exact)
+    if (alert.IsSuspected() && (exact || !sighting.suspected) && !alert.course.exact)
       course_bytes_ -= std::exchange(alert.course.peak, {}).size();
     alert.phase = next;
     Follow(alert.course, sighting.values, exact);
     bytes_ -= std::exchange(alert.of_phase, {}).text.size();
     const bool starts = announcement == Announcement::kStart;
-    const bool due = announcement != Announcement::kNothing &&
-                     (starts || is_news || IsStale(alert.values, alert.announced, sighting));
+    const bool due =
+        may_tell && (starts || is_news || IsStale(alert.values, alert.announced, sighting));
     if (!due && !added) return;
     std::string text = sighting.values.dump();
     const size_t bytes = bytes_ + (added ? key.size() : 0) + text.size() - alert.values.size();
@@ -449,7 +493,7 @@ class Step {
     sighting.ListKeysIn(alert);
     // The event that makes an early suspicion certain must not look like its repeat.
     Emit(starts ? "start" : "update", key, alert, {},
-         (sighting.early ? EarlyMembers() : new_keys) + ListPrefixes(prefixes, alert),
+         (sighting.early ? EarlyMembers() : new_keys) + more_prefixes,
          sighting.early && sighting.suspected ? window_ - 1 : window_);
   }
 
@@ -458,22 +502,17 @@ class Step {
                              : R"(,"early":true)";
   }
 
-  // Empty unless the key is a group's, and it has rows.
-  PrefixList PrefixesOf(const std::string& key, const Alert& alert) const {
-    if (groups_ == nullptr || !groups_->victims.contains(key)) return {};
+  // Those of a group's rows. Gives the event's member for the prefixes that do not fit.
+  std::string AddVictims(const std::string& key, Alert& alert) {
+    if (groups_ == nullptr || !groups_->victims.contains(key)) return "";
     const size_t room = std::min(kMaxPrefixBytes - std::min(prefix_bytes_, kMaxPrefixBytes),
                                  kMaxCourseBytes - std::min(course_bytes_, kMaxCourseBytes));
-    return ExtendPrefixes(alert.listed.prefixes, groups_->victims.at(key), room);
-  }
-
-  // Gives the event's member for those that do not fit.
-  std::string ListPrefixes(const PrefixList& prefixes, Alert& alert) {
-    if (!prefixes.text.empty()) {
-      const size_t before = std::exchange(alert.listed.prefixes, prefixes.text).size();
-      prefix_bytes_ = prefix_bytes_ + prefixes.text.size() - before;
-      course_bytes_ = course_bytes_ + prefixes.text.size() - before;
-    }
-    return prefixes.left_out == 0 ? "" : fmt::format(R"(,"more_prefixes":{})", prefixes.left_out);
+    const PrefixList list = ExtendPrefixes(alert.listed.prefixes, groups_->victims.at(key), room);
+    alert.listed.untold |= list.text != alert.listed.prefixes;
+    const size_t before = std::exchange(alert.listed.prefixes, list.text).size();
+    prefix_bytes_ = prefix_bytes_ + list.text.size() - before;
+    course_bytes_ = course_bytes_ + list.text.size() - before;
+    return list.left_out == 0 ? "" : fmt::format(R"(,"more_prefixes":{})", list.left_out);
   }
 
   Evidence EvidenceOf(const Sighting& sighting, const Alert& alert) const {
@@ -491,6 +530,7 @@ class Step {
     alert.course.peak_exact &= exact;
     const bool is_back = alert.unseen_since <= window_ - hold_;
     alert.absent_since = alert.unseen_since = alert.quiet_since = kNever;
+    alert.back_since = 0;
     alert.absence = Absence::kCleared;
     return is_back;
   }
@@ -505,7 +545,7 @@ class Step {
 
   // Any takeover can leave one window in doubt.
   Nanos StartHold(const Sighting& sighting) const {
-    return std::max(config_.alert_start_hold, sighting.only_unseen ? 2 * config_.window_length : 0);
+    return std::max(config_.alert_start_hold, sighting.only_unseen ? 2 * Span(window_) : 0);
   }
 
   // Whether an event of that window, with those values, needs an update. It lies in the future only
@@ -516,11 +556,17 @@ class Step {
   }
 
   void Follow(Course& course, const Json& values, bool exact) {
-    course_bytes_ -= course.Bytes();
+    course_bytes_ -= course.values.size();
     course.values = values.dump();
     course.exact = exact;
+    course_bytes_ += course.values.size();
+    RaisePeak(course, values);
+  }
+
+  void RaisePeak(Course& course, const Json& values) {
+    course_bytes_ -= course.Bytes();
     course.peak = PeakOf(course.peak, values);
-    if (course_bytes_ + course.Bytes() > kMaxCourseBytes) course = {.window = window_};
+    if (course_bytes_ + course.Bytes() > kMaxCourseBytes) course = {.window = course.window};
     course_bytes_ += course.Bytes();
   }
 
@@ -553,8 +599,25 @@ class Step {
     Emit("update", key, suspect, {}, new_keys);
   }
 
+  // Whether a switch is missing that went after the alert began, and before its key had gone.
+  bool MayHide(const Outages& outages, const Alert& alert) const {
+    return outages.BeganIn(outages.FirstDuring(alert.since),
+                           std::min(alert.quiet_since, window_) + hold_ - 1);
+  }
+
+  void NoteOutages(const ResultView& result) {
+    const Outages before = alerts_.outages;
+    alerts_.outages.Note(result, window_);
+    if (alerts_.outages == before) return;
+    for (auto& [key, alert] : alerts_.by_key) {
+      if (alert.quiet_since != kNever && !alert.IsSuspected() && MayHide(before, alert) &&
+          !MayHide(alerts_.outages, alert))
+        alert.back_since = window_;
+    }
+  }
+
   // For a certain alert whose key is in doubt, and no suspect. True if it is over: the switches
-  // that report lack the key, and none of the others went missing while it disappeared.
+  // that report have lacked the key for the end hold, and none of the others may hide it.
   bool Doubt(const std::string& key, Alert& alert, bool others_lack_it, bool all_report) {
     alert.unseen_since = std::min(alert.unseen_since, window_);
     if (!others_lack_it || !(all_report || config_.suspected_alerts)) {
@@ -562,10 +625,9 @@ class Step {
       return false;
     }
     alert.quiet_since = std::min(alert.quiet_since, window_);
-    const Window held = alert.quiet_since + hold_ - 1;
-    const bool may_hide = alerts_.outages.BeganIn(alert.unseen_since, held) ||
-                          alerts_.outages.PartialSince(alert.since, alert.unseen_since - 1);
-    if (window_ - awaited_windows_ < held || (may_hide && !all_report)) return false;
+    const Window held = std::max(alert.quiet_since, alert.back_since) + hold_ - 1;
+    if (window_ - awaited_windows_ < held || (!all_report && MayHide(alerts_.outages, alert)))
+      return false;
     return End(key, alert, "no_longer_seen");
   }
 
@@ -577,8 +639,9 @@ class Step {
     const bool awaits_turn =
         keys_take_turns && key != kOverflowKey && Span(unseen) <= kLongestTurn * Span(window_);
     const Window held = unseen + hold_ - 1;
+    const Window first = std::max(unseen, alerts_.outages.FirstDuring(alert.since));
     const bool went_with_switch =
-        alerts_.outages.BeganIn(unseen, held) || result.LinkFailedIn(unseen, held);
+        alerts_.outages.BeganIn(first, held) || result.LinkFailedIn(unseen, held);
     if (!alert.IsFiring() || !(awaits_turn || went_with_switch)) return Miss(key, alert);
     alert.unseen_since = unseen;
     alert.absent_since = kNever;
@@ -616,6 +679,7 @@ class Step {
             std::string_view reason = {}, std::string_view members = {},
             std::optional<Window> window = std::nullopt) {
     alert.announced = window_;
+    alert.listed.untold = false;
     if (type == "end") alert.TakeLastValues();
     std::string labels = long_labels_ ? long_labels_->Shorten(alerts_.labels) : alerts_.labels;
     alerts_.labels.swap(labels);
@@ -639,7 +703,7 @@ class Step {
   absl::flat_hash_set<const Alert*> steady_;  // Their alerts.
   const Groups* groups_ = nullptr;            // While they are taken.
   Window awaited_windows_ = 0;  // They count as no absence until routers' counters confirm them.
-  size_t bytes_ = 0;                          // Of its keys and values.
+  size_t bytes_ = 0;            // Of its keys and values.
   size_t course_bytes_ = 0;
   size_t prefix_bytes_ = 0;
   size_t largest_bytes_ = 0;
@@ -672,7 +736,7 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   }
   const Period period = Period::Of(alerts.own_window, config.window_length);
   for (auto& [key, alert] : alerts.by_key) {
-    if (period.FirstOf(alert.course.window) < circumstances.last_removal)
+    if (period.FirstOf(alert.since) < circumstances.last_removal)
       alert.absence = std::max(alert.absence, Absence::kSwitchDrained);
   }
   if (const std::string labels = result.Labels().dump();
@@ -684,6 +748,7 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
   if (RaisesAlerts(result)) {
     if (circumstances.skipped > 0) step.TakeSilence(window - circumstances.skipped);
     step.TakeGrouped(&Step::TakeResult, result);
+    step.TellOfVictims();
   }
   if (alerts.by_key.empty()) alerts = {};
   return std::move(step.events);
@@ -697,6 +762,7 @@ std::vector<std::string> AlertEarly(const Config& config, const std::string& que
     alerts = {.version = notice.Version(),
               .labels = notice.Labels().dump(),
               .own_window = notice.Length(),
+              .outages = std::move(alerts.outages),
               .period_since = notice.Length() > 0 ? window : 0};
   }
   Step step(config, query, window, alerts, long_labels);

@@ -45,8 +45,8 @@ struct Circumstances {
   int64_t skipped = 0;        // The empty windows that a replay has left out just before it.
   int64_t first_version = 0;  // Any earlier one is of a query that was removed.
   std::set<std::string> token_labels;  // The names of those that tokens are limited to.
-  Window last_removal =
-      0;  // The latest window, up to this one, that was the first without a switch.
+  // The latest window, up to this one, that was the first without a switch which this result lacks.
+  Window last_removal = 0;
 };
 
 // A row that changes only its alert's course: see steady_rows.h.
@@ -65,7 +65,8 @@ bool RaisesAlerts(const ResultView& result);
 bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the result.
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines. Their long
-// labels go to `long_labels`, if that is given.
+// labels go to `long_labels`, if that is given. If the query has no alerts, the caller may set
+// `alerts.outages` from its KnownOutages first, here and for a notice.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        const Circumstances& circumstances = {},
@@ -77,7 +78,7 @@ inline constexpr Window kMostResultsPassed = 2;
 // Takes a notice, and returns the events of the keys that it makes certain, or of new suspects.
 // Its window's result then has no event for the former. Any open alerts are of its version.
 // `awaited` is the window of an earlier result that is still to come, of the same version. The
-// notice then only starts certain alerts, which such results leave alone.
+// notice then only starts certain alerts. Such results add to those, but give them no event.
 std::vector<std::string> AlertEarly(const Config& config, const std::string& query, Window window,
                                     const ResultView& notice, QueryAlerts& alerts,
                                     LongLabels* long_labels = nullptr, Window awaited = kNever);

@@ -286,8 +286,8 @@ TEST_F(AlertRulesTest, AttacksStartAndEndWhileASwitchIsMissing) {
   EXPECT_EQ(ids_.size(), 3);
 }
 
-TEST_F(AlertRulesTest, AnAttackThatOutlastedASwitchEndsButIsNotCleared) {
-  EXPECT_THAT(Play("PAaa"), ElementsAre("start 0", "end 3"));
+TEST_F(AlertRulesTest, AnAttackThatOutlastedASwitchEndsOnlyOnceThatIsBack) {
+  EXPECT_THAT(Play("PAaaaaabb"), ElementsAre("start 0", "end 8"));
   EXPECT_EQ(last_event_["reason"], "no_longer_seen");
   EXPECT_EQ(alerts_, QueryAlerts{});
 }
@@ -323,7 +323,7 @@ TEST_F(AlertRulesTest, ASwitchThatIsBackTooBrieflyToRuleTheKeyOutEndsNoAlert) {
 }
 
 TEST_F(AlertRulesTest, AnAlertEndsOnceThatSwitchIsBackThoughAnotherIsNot) {
-  EXPECT_THAT(Play("Abbbcc"), ElementsAre("start 0", "end 4"));
+  EXPECT_THAT(Play("Abbbcc"), ElementsAre("start 0", "end 5"));
 }
 
 TEST_F(AlertRulesTest, AnAlertEndsThoughASwitchAlwaysLosesPackets) {
@@ -332,7 +332,7 @@ TEST_F(AlertRulesTest, AnAlertEndsThoughASwitchAlwaysLosesPackets) {
 
 TEST_F(AlertRulesTest, ALinkThatFailsAtASwitchThatWasDroppingPacketsEndsNoAlert) {
   EXPECT_THAT(Play("Nnn"), ElementsAre("start 0", "end 2"));
-  EXPECT_THAT(Play("Nlllln"), ElementsAre("start 0", "end 5"));
+  EXPECT_THAT(Play("Nllllnn"), ElementsAre("start 0", "end 6"));
   EXPECT_THAT(Play("NLllll"), ElementsAre("start 0"));
 }
 
@@ -428,7 +428,8 @@ TEST_F(AlertRulesTest, OnlyAVersionThatHasHadTheKeyClearsIt) {
 
 TEST_F(AlertRulesTest, AKeyThatWentWithARemovedSwitchIsNotCleared) {
   config_.alert_end_hold = 0;
-  for (const auto& [removal, reason] : {std::pair(2, "switch_drained"), std::pair(1, "cleared")}) {
+  for (const auto& [removal, reason] :
+       {std::pair(2, "switch_drained"), {1, "switch_drained"}, {0, "cleared"}}) {
     ASSERT_THAT(Play("PP"), ElementsAre("start 0"));
     EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(control::TestResult("q", 2)), alerts_,
                               {.last_removal = removal}),
@@ -468,6 +469,27 @@ TEST_F(AlertRulesTest, AnExactRowThatWasSuspectedAfterADrainCountsTowardsThePeak
               ElementsAre(testing::HasSubstr("suspected")));
   EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(control::TestResult("q", 2, kFlood)), alerts_),
               ElementsAre(testing::HasSubstr(R"("peak":{"n":4000},"peak_exact":true)")));
+}
+
+TEST_F(AlertRulesTest, SuchAPeakIsKeptButNotCalledExactAfterAWindowInDoubt) {
+  query::Result result = control::TestResult("q", 1, {{"192.0.2.7", 4'000}});
+  result.drained_earlier = result.back_from_drain = {"a"};
+  Take(result);
+  Take(Lacking({"b"}, 2));
+  EXPECT_THAT(AdvanceAlerts(config_, "q", 3, View(control::TestResult("q", 3, kFlood)), alerts_),
+              ElementsAre(testing::HasSubstr(R"("peak":{"n":4000},"peak_exact":false)")));
+}
+
+TEST_F(AlertRulesTest, AGroupsStartListsTheVictimsOfItsHold) {
+  config_.alert_start_hold = 6 * kSecond;
+  std::vector<std::string> events;
+  for (const Window window : {0, 1}) {
+    query::Result result =
+        control::TestResult("q", window, {{fmt::format("10.{}.0.7", window), 1'000}});
+    result.labels["group_alerts_by"] = "";
+    events = AdvanceAlerts(config_, "q", window, View(result), alerts_);
+  }
+  EXPECT_THAT(events, ElementsAre(testing::HasSubstr(R"(["10.0.0.7/32","10.1.0.7/32"])")));
 }
 
 TEST_F(AlertRulesTest, AnAlertWithNoStoredCourseLastsUntilItsKeyWent) {

@@ -32,6 +32,15 @@ class NoticeTest : public planner::PlannersTest {
     time_.RunFor(100 * kMillisecond);
   }
   void Commit(Window offset, const Counted& rows) { Commit(ResultOf(offset, rows)); }
+  void CommitWithout(Window offset, const std::vector<std::string>& switches,
+                     const Counted& rows = {}) {
+    query::Result result = ResultOf(offset, rows, true);
+    result.affected[0].reason = query::Reason::kSwitchMissing;
+    result.affected[0].switches = switches;
+    result.suspects = result.rows;
+    result.suspects_complete = true;
+    Commit(result);
+  }
   void Notify(const query::Result& proved) {
     time_.RunUntil(std::max(time_.Now(), (proved.window + 1) * kLength));
     const store::Notice notice{proved.window, "q", query::FormatResult(proved)};
@@ -174,6 +183,67 @@ TEST_F(NoticeTest, StartsAGroupsAlert) {
   Commit(2, {{victim_, 900}, {"192.0.2.8", 50}, {"192.0.2.9", 50}});
   ASSERT_THAT(Story(), ElementsAre("start 2 early"));
   EXPECT_EQ(Events()[0]["values"], Json::parse(R"({"n":150,"rows_in_group":2})"));
+}
+
+TEST_F(NoticeTest, TheNextWindowTellsOfTheVictimsThatAGroupsNoticeLacked) {
+  labels_ = {{"group_alerts_by", ""}};
+  Notify(2, {{victim_, 100}});
+  Notify(2, {{"198.51.100.7", 100}});
+  Commit(ResultOf(2, {{victim_, 900}, {"203.0.113.9", 900}}, true));
+  Commit(3, {});
+  ASSERT_THAT(Story(), ElementsAre("start 2 early", "update 3"));
+  EXPECT_EQ(Events()[1]["prefixes"]["ip.dst"],
+            Json({"192.0.2.7/32", "198.51.100.7/32", "203.0.113.9/32"}));
+  EXPECT_EQ(Events()[1]["values"]["n"], 1'800);
+}
+
+TEST_F(NoticeTest, AResultThatItPassesAddsItsPeakAndItsWindow) {
+  Notify(3, {{victim_, 100}});
+  ASSERT_THAT(Story(), ElementsAre("start 3 early"));
+  Commit(2, {{victim_, 9'000}});
+  Commit(3, {{victim_, 150}});
+  Commit(4, {});
+  Commit(5, {});
+  ASSERT_THAT(Story(), ElementsAre("start 3 early", "cleared 5"));
+  const Json end = Events()[1];
+  EXPECT_EQ(end["id"], Events()[0]["id"]);
+  EXPECT_EQ(end["peak"]["n"], 9'000);
+  EXPECT_EQ(end["peak_exact"], true);
+  EXPECT_EQ(end["since_window"], kFirst + 2);
+}
+
+TEST_F(NoticeTest, AnAlertOutlastsTheSwitchThatProvedItButNoOlderOutage) {
+  CommitWithout(2, {"old"});
+  Notify(3, {{victim_, 100}});
+  for (Window offset = 3; offset < 8; ++offset) CommitWithout(offset, {"new", "old"});
+  EXPECT_THAT(Story(), ElementsAre("start 3 early"));
+  CommitWithout(8, {"old"});
+  CommitWithout(9, {"old"});
+  EXPECT_THAT(Story(), ElementsAre("start 3 early", "no_longer_seen 9"));
+}
+
+TEST_F(NoticeTest, ARefutedSuspicionEndsBesideAnOlderOutageAlsoUnderANewLeader) {
+  const auto suspect = [this](Window offset) {
+    query::Result notice = ResultOf(offset, {{victim_, 100}}, true);
+    notice.suspects = std::exchange(notice.rows, {});
+    notice.suspects_over_threshold = true;
+    Notify(notice);
+    CommitWithout(offset, {"old"});
+    CommitWithout(offset + 1, {"old"});
+  };
+  CommitWithout(2, {"old"});
+  suspect(3);
+  for (uint32_t i = 0; i < planners_.size(); ++i) Restart(i);
+  time_.RunFor(2 * kLength);
+  suspect(5);
+  EXPECT_THAT(Story(), ElementsAre("start 2 early suspected", "no_longer_suspected 4 suspected",
+                                   "start 4 early suspected", "no_longer_suspected 6 suspected"));
+}
+
+TEST_F(NoticeTest, AnAlertThatItsResultStartsOutlastsASwitchThatFailedInThatWindow) {
+  CommitWithout(2, {"new"}, {{victim_, 100}});
+  for (Window offset = 3; offset < 7; ++offset) CommitWithout(offset, {"new"});
+  EXPECT_THAT(Story(), ElementsAre("start 2"));
 }
 
 TEST_F(NoticeTest, KeepsToTheLimitAndItsResultDisplacesNoneOfItsAlerts) {

@@ -45,6 +45,7 @@ void Outages::Note(const ResultView& result, Window window) {
     names.insert(kUncountedLoss);
   FollowNames(names, window, missing_since);
   FollowNames(silent, window, silent_since);
+  dated_from = std::min(dated_from, window + 1);
 }
 
 bool Outages::BeganIn(Window first, Window last) const {
@@ -54,12 +55,13 @@ bool Outages::BeganIn(Window first, Window last) const {
   return std::ranges::any_of(missing_since, began) || std::ranges::any_of(silent_since, began);
 }
 
-bool Outages::PartialSince(Window first, Window last) const {
-  return std::ranges::any_of(missing_since, [&](const auto& outage) {
-    const auto silent = silent_since.find(outage.first);
-    return first < outage.second && outage.second <= last &&
-           (silent == silent_since.end() || silent->second > last);
-  });
+void KnownOutages::Note(const ResultView& result, Window window) {
+  if (std::exchange(version_, result.Version()) != result.Version()) outages_ = {};
+  outages_.Note(result, window);
+}
+
+Outages KnownOutages::Before(const ResultView& next) const {
+  return version_ == next.Version() ? outages_ : Outages();
 }
 
 }  // namespace needlepoint::delivery

@@ -17,18 +17,30 @@ struct Outages {
   // Whether one that still lasts began in these windows.
   bool BeganIn(Window first, Window last) const;
 
-  // Whether a switch has been losing packets since after the first window, but may have shown the
-  // key in the last. A link that fails leaves its switch so.
-  bool PartialSince(Window first, Window last) const;
+  // The first window in which one that begins is not known to be older than an alert.
+  Window FirstDuring(Window since) const { return since >= dated_from ? since : since + 1; }
 
   bool operator==(const Outages&) const = default;
 
   std::map<std::string, Window> missing_since;  // By switch.
   std::map<std::string, Window> silent_since;   // Those of them that report no packets at all.
   bool losses_are_counted = false;  // The latest result had upper bounds, though it lacked packets.
+  Window dated_from = kNever;       // Before it, a date may only be that of the first result noted.
 };
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outages, missing_since, silent_since,
-                                                losses_are_counted)
+                                                losses_are_counted, dated_from)
+
+// Those that a query's next alert begins beside. They are not stored, as a switch that fails would
+// then cost a write for every query, so a new leader lacks them until it has judged a result.
+class KnownOutages {
+ public:
+  void Note(const ResultView& result, Window window);
+  Outages Before(const ResultView& next) const;  // That is a result or a notice.
+
+ private:
+  Outages outages_;
+  std::optional<int64_t> version_;  // Another may follow a time in which the query did not run.
+};
 
 }  // namespace needlepoint::delivery

@@ -55,7 +55,6 @@ std::optional<Json> ListIn(const Detail& detail, const std::vector<const Json*>&
 
 Unseen FindUnseen(const ResultView& result,
                   const std::function<bool(const std::string&)>& has_alert) {
-  if (result.SuspectsAreComplete()) return {};
   // With none of these, it may have heard from no switch at all.
   const bool has_found =
       !result.rows().empty() || !result.Suspects().empty() || result.SuspectsAreCutShort();
@@ -63,6 +62,8 @@ Unseen FindUnseen(const ResultView& result,
   for (const Json& entry : result.json()["affected"]) {
     const Json reason = entry.value("reason", Json());
     if (reason == "refining" || (reason == "switch_missing" && !has_found)) continue;
+    if (result.SuspectsAreComplete() && (reason == "switch_missing" || reason == "sampled"))
+      continue;
     const bool is_one_key = entry["keys"].size() == result.json()["keys"].size();
     if (!is_one_key || !has_alert(result.KeyOf(entry["keys"]).dump()))
       patterns.push_back(&entry["keys"]);

@@ -17,7 +17,7 @@ struct Unseen {
 };
 
 // `has_alert` takes a key as JSON text. Left out are keys that are about to be pinned, and doubts
-// that only come from a missing switch or past, as suspects stand in for those.
+// that only come from a missing switch or from samples, as suspects stand in for those.
 Unseen FindUnseen(const ResultView& result,
                   const std::function<bool(const std::string&)>& has_alert);
 

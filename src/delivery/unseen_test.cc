@@ -81,6 +81,22 @@ TEST_F(UnseenTest, NorDoesItIfTheQueryHasNoRowOrSuspect) {
   EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), ElementsAre("start 0.0.0.0/0"));
 }
 
+TEST_F(UnseenTest, SuspectsThatRestOnAThrottledPastStandInForNoKey) {
+  suspects_complete_ = true;
+  Doubt({"10.0.0.7"});
+  EXPECT_THAT(Doubt({"10.0.0.7"}), ElementsAre("start 10.0.0.7"));
+}
+
+TEST_F(UnseenTest, ALongQueryNeedsTwoOfItsOwnWindows) {
+  for (const Window window : {9, 19}) {
+    query::Result result = control::TestResult("q", window, {}, {"0.0.0.0/0"});
+    result.affected[0].reason = Reason::kThrottled;
+    result.length = 10 * config_.window_length;
+    const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
+    EXPECT_EQ(AdvanceAlerts(config_, "q", window, view, alerts_).size(), window == 9 ? 0 : 1);
+  }
+}
+
 TEST_F(UnseenTest, AGroupWithAnAlertIsSeen) {
   labels_ = {{"group_alerts_by", "ip.dst/24"}};
   rows_ = {{"10.0.0.7", 5}};

@@ -103,6 +103,29 @@ void AllowForRowsUnder(int64_t floor, const query::Step& top, bounds::Relation& 
   all.rows.back().cells[rank] = under;
 }
 
+bool Lasts(Reason reason) { return reason != Reason::kRefining && reason != Reason::kSampled; }
+
+// Whether a row can be missing from the answer because one is missing from what `earlier` gives.
+bool HoleInPastCanHideRows(const std::vector<query::Step>& steps) {
+  using enum query::StepKind;
+  enum Effect : uint8_t { kNone, kOnlyAdds, kMayHide };
+  std::vector<Effect> effects;  // Of a hole, on each step's rows.
+  for (const query::Step& step : std::span(steps).first(bounds::AnswerStepOf(steps) + 1)) {
+    Effect effect = step.kind == kEarlier ? kMayHide : kNone;
+    for (size_t side = 0; side < step.inputs.size(); ++side) {
+      Effect input = effects[step.inputs[side]];
+      if (input != kNone && step.kind == kAntiJoin && side == 1) {
+        input = input == kMayHide ? kOnlyAdds : kMayHide;
+      } else if (input != kNone && (side == 1 || step.kind == kTop || step.kind == kReduce)) {
+        input = kMayHide;
+      }
+      effect = std::max(effect, input);
+    }
+    effects.push_back(effect);
+  }
+  return effects.back() == kMayHide;
+}
+
 class Assembly {
  public:
   Assembly(const RunSetup& setup, std::span<const Findings> parts)
@@ -217,21 +240,29 @@ class Assembly {
     bounds::TakeKept(query_.steps, estimate);
     const SampledFindings sampled = sampled_.value_or(SampledFindings{});
     const auto why = [](const bounds::Row&) { return Reason::kSampled; };
-    return {sampled.switches, sampled.unchecked, sampled.one_in, setup_.sampling_chance,
-            bounds::Render(estimate, why, max_rows).rows, sampled.awaited};
+    return {sampled.switches,
+            sampled.unchecked,
+            sampled.one_in,
+            setup_.sampling_chance,
+            bounds::Render(estimate, why, max_rows).rows,
+            sampled.awaited};
   }
 
   // Samples leave room for packets that would refute a row, as a missing switch does. So a key is a
   // suspect if it is a row on the packets that are certain, and has passed a threshold on them.
   void SuspectBesideSamples(const bounds::Relation& seen, size_t max_rows,
                             query::Result& result) const {
-    const auto is_only_possible = [](const bounds::Row& row) { return row.fewest == 0 && row.most > 0; };
+    const auto is_only_possible = [](const bounds::Row& row) {
+      return row.fewest == 0 && row.most > 0;
+    };
     const auto is_sampled = [&](const bounds::Row& row) {
       return is_only_possible(row) && Why(seen.too_costly, row) == Reason::kSampled;
     };
     if (!missing_.empty() && result.suspects && std::ranges::any_of(seen.rows, is_sampled))
       result.suspects_cut_short = true;
-    const auto has_least = [](const Findings* part) { return part->sampled && part->sampled->least; };
+    const auto has_least = [](const Findings* part) {
+      return part->sampled && part->sampled->least;
+    };
     const auto& program = setup_.layouts[0].program;
     if (!program || result.affected.empty() || std::ranges::none_of(parts_, has_least)) return;
     bounds::Relation least = Answer(Assume::kLeast, 0);
@@ -317,6 +348,12 @@ class Assembly {
                        missing.empty() ? max_rows : kFewNames / names);
     if (result.affected.empty()) return result;
     AddSuspects(std::move(seen), result);
+    // The entries then blame only the switches, and the suspects rest on a past with a hole.
+    if (!missing.empty() && setup_.earlier && setup_.earlier->reason &&
+        Lasts(*setup_.earlier->reason) && HoleInPastCanHideRows(query_.steps)) {
+      result.suspects_complete = false;
+      result.suspects_cut_short = true;
+    }
     NameSwitches(missing, result);
     return result;
   }
@@ -333,11 +370,8 @@ class Assembly {
     const auto has_heard = [](const Findings* part) {
       return !part->stopped || !part->partial.empty();
     };
-    const auto lasts = [](const query::Affected& entry) {
-      return entry.reason != Reason::kRefining && entry.reason != Reason::kSampled;
-    };
-    result.suspects_cut_short =
-        std::ranges::any_of(parts_, has_heard) && std::ranges::any_of(seen.affected, lasts);
+    result.suspects_cut_short = std::ranges::any_of(parts_, has_heard) &&
+                                std::ranges::any_of(seen.affected, Lasts, &query::Affected::reason);
     result.suspects = std::move(passed.empty() ? seen.rows : passed);
   }
 

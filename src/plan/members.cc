@@ -87,14 +87,15 @@ bool Members::WasSitedByRequest(uint32_t id) const {
   return true;
 }
 
-Window LastRemoval(const Members& members, Window until) {
+Window LastRemoval(const Members& members, Window from, Window until) {
   Window last = 0;
   for (size_t id = 0; id < members.switches.size(); ++id) {
     for (const Member::Term& term : members.switches[id].terms) {
       if (term.last >= until || term.last < last) continue;
       const Window next = term.last + 1;
-      const auto serves = [&](uint32_t other) { return members.switches[other].Serves(next); };
-      if (std::ranges::none_of(members.SwitchesNamed(members.topology.switches[id].name, next),
+      const Window needed = std::max(next, from);
+      const auto serves = [&](uint32_t other) { return members.switches[other].Serves(needed); };
+      if (std::ranges::none_of(members.SwitchesNamed(members.topology.switches[id].name, needed),
                                serves))
         last = next;
     }

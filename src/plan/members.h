@@ -88,9 +88,9 @@ struct Members {
 // The last of that name: a switch that moves to another address or site gets a new id.
 std::optional<uint32_t> FindSwitch(const Topology& topology, std::string_view name);
 
-// The last window, up to that one, from which a switch was removed, or 0. One that moves goes on
-// under another id, and so is not removed.
-Window LastRemoval(const Members& members, Window until);
+// The last window, up to `until`, from which a switch was removed that was not back by `from`, or
+// 0. One that moves goes on under another id, and so is not removed.
+Window LastRemoval(const Members& members, Window from, Window until);
 
 // Whether a switch of that name has had that site, under any id.
 bool HasBeenIn(const Topology& topology, std::string_view name, std::string_view site);

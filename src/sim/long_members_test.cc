@@ -67,7 +67,8 @@ TEST_F(LongMembersTest, ASwitchCountsInEachOfItsTerms) {
   RunInto(21);
   ASSERT_GT(ShortCounts(0, 9), 33);
   const plan::Members& members = Planner().latest().Cached()->plan->members;
-  EXPECT_GT(plan::LastRemoval(members, kFirstWindow + 9), kFirstWindow + 3);
+  EXPECT_GT(plan::LastRemoval(members, kFirstWindow, kFirstWindow + 9), kFirstWindow + 3);
+  EXPECT_EQ(plan::LastRemoval(members, kFirstWindow + 10, kFirstWindow + 19), 0);
   ExpectFirstWindowIsExactly(ShortCounts(0, 9));
 }
 
@@ -77,7 +78,9 @@ TEST_F(LongMembersTest, ASwitchThatMovesCountsOnce) {
   Add("s0");
   RunInto(21);
   ExpectFirstWindowIsExactly(30);
-  EXPECT_EQ(plan::LastRemoval(Planner().latest().Cached()->plan->members, kFirstWindow + 9), 0);
+  EXPECT_EQ(
+      plan::LastRemoval(Planner().latest().Cached()->plan->members, kFirstWindow, kFirstWindow + 9),
+      0);
 }
 
 // A table that is also read without `switch` keeps it in its keys, and a moved switch has two ids.

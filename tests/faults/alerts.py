@@ -33,6 +33,7 @@ class _Rows:
         }
         self.early_suspects = set()  # Those of the next window, each with the id of its own alert.
         self.passed = set()  # The keys whose alerts a later window has started ahead of it.
+        self.only_proved = set()  # The keys that only a notice had.
         self.suspects = self._by_key(result.get("suspects", []))
         self.suspects_complete = result.get("suspects_complete", False)
         self.cut_short = result.get("suspects_cut_short", False)
@@ -65,6 +66,8 @@ class _Rows:
             return "is early, and not a certain key with lower bounds"
         if not self.raises_alerts or not self.may_hold(dict(key)):
             return "is early, and its result rules the key out"
+        if not self.shows(key):
+            self.only_proved.add(key)
         row = self.by_key.setdefault(key, event["key"] | event["values"])
         self.suspected.pop(key, None)
         is_exact = not self._cover.narrowest(dict(key))
@@ -86,16 +89,15 @@ class _Rows:
 
     def unseen(self, firing):
         """The `keys` of the entries that may hide a row from whoever reads only these alerts."""
-        excused = (
-            {"refining"}
-            if self._has_rows or self.suspects or self.cut_short
-            else {"refining", "switch_missing"}
-        )
+        excused = {"refining"}
+        if self.suspects_complete or not (self._has_rows or self.suspects or self.cut_short):
+            excused.add("switch_missing")
+        if self.suspects_complete:
+            excused.add("sampled")
         return [
             entry["keys"]
             for entry in self._affected
-            if not self.suspects_complete
-            and entry["reason"] not in excused
+            if entry["reason"] not in excused
             and (_has_range(entry["keys"]) or frozenset(entry["keys"].items()) not in firing)
         ]
 
@@ -277,7 +279,8 @@ def _overdue(latest, told, window, rows):
     is_over = all(w in rows and not _keeps_alive(latest, w, rows) for w in held)
     if is_over and held[0] >= latest["since_window"]:
         return "end"
-    if not _is_suspected(latest) and _has_left(latest, window, rows):
+    first = min(latest["since_window"], latest.get("awaited_window", window))
+    if not _is_suspected(latest) and _has_left(latest, first - 1, window, rows):
         return "end"
     key = _key_of(latest)
     row = rows[window].by_key.get(key, rows[window].suspected.get(key))
@@ -312,8 +315,16 @@ def _is_back(alert, window, rows):
     return is_here and was_away and held[0] >= alert["since_window"]
 
 
-def _has_left(event, window, rows):
-    """Whether the reporting switches have lacked it for the end hold, and it went with no other."""
+def _last_excused(event, rows):
+    """A new leader cannot tell an outage that began in an alert's first window from an older one,
+    unless that window's result lacks the key."""
+    since = event["since_window"]
+    return since - (since in rows and _key_of(event) in rows[since].only_proved)
+
+
+def _has_left(event, excused, window, rows):
+    """Whether the reporting switches have lacked it for the end hold, and the others went missing
+    after that, or by the window `excused`."""
     key = _key_of(event)
     if not rows[window].reporters_lack(key) or not rows[window].may_hold(dict(key)):
         return False  # A key that is ruled out is cleared, after a hold of its own.
@@ -322,22 +333,15 @@ def _has_left(event, window, rows):
         return False
     since = [w for w in range(seen + 1, window + 1) if w in rows]
     doubted = (w for w in since if rows[w].may_hold(dict(key)))
-    lost_link = {
-        w for w in doubted if max(rows[w].link_failures, default=0) > event["since_window"]
-    }
+    lost_link = {w for w in doubted if max(rows[w].link_failures, default=0) > excused}
     if window in lost_link:
         return False
     unknown = max(
         (w for w in since if w in lost_link or not rows[w].reporters_lack(key)), default=seen
     )
     held = min(w for w in since if w > unknown) + END_HOLD_WINDOWS - 1
-    if window < held:
-        return False
-    if _began_in(seen, held, window, rows):
-        return False
-    lasting = _gaps_from(seen, window, rows)
-    in_its_life = _began_in(event["since_window"], seen, window, rows)
-    return all((name, "silent") in lasting for name, kind in in_its_life if kind == "missing")
+    hold = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
+    return window >= held and not any(_began_in(excused, held, w, rows) for w in hold)
 
 
 def _gaps_from(first, window, rows):
@@ -352,7 +356,7 @@ def _began_in(after, last, window, rows):
     return _gaps_from(last, window, rows) - _gaps_from(after, window, rows)
 
 
-def _keeps_alive(event, window, rows):
+def _keeps_alive(event, window, rows, excused=0):
     if not _is_suspected(event) or not rows[window].may_hold(event["key"]):
         return rows[window].may_hold(event["key"])
     key = _key_of(event)
@@ -371,7 +375,7 @@ def _keeps_alive(event, window, rows):
     return seen is not None and (
         seen == window
         or (rows[window].names_only_some and window - seen <= LONGEST_TURN_WINDOWS)
-        or bool(_began_in(seen, seen + END_HOLD_WINDOWS, window, rows))
+        or bool(_began_in(max(seen, excused), seen + END_HOLD_WINDOWS, window, rows))
         or any(seen < first <= seen + END_HOLD_WINDOWS for first in rows[window].link_failures)
     )
 
@@ -412,14 +416,16 @@ def _lacks_cause(event, rows):
     held = rows.keys() & range(window - END_HOLD_WINDOWS + 1, window + 1)
     if event.get("reason") in ABSENCES and any(rows[w].may_hold(event["key"]) for w in held):
         return "comes while the key may be in the answer"
-    if event.get("reason") == "no_longer_seen" and not _has_left(event, window, rows):
+    if event.get("reason") == "no_longer_seen" and not _has_left(
+        event, _last_excused(event, rows), window, rows
+    ):
         return "comes while the key may be where it was seen"
     if event.get("reason") == "displaced" and key in rows[window].keys:
         return "displaces a row"
     if event.get("reason") == "no_longer_suspected":
         if not _is_suspected(event):
             return "gives up an alert that was certain"
-        if any(_keeps_alive(event, w, rows) for w in held):
+        if any(_keeps_alive(event, w, rows, event["since_window"]) for w in held):
             return "comes while the key is suspected"
     return None
 

@@ -18,13 +18,14 @@ from local_cluster import DEMO, PATIENCE_SECONDS, ClusterTestCase, eventually, n
 from schedule import needs
 
 
-def ask_etcd(folder, path, **fields):
-    """Member 0's response, unread. Bytes are sent as etcd wants them."""
+def ask_etcd(folder, path, member=0, **fields):
+    """A member's response, unread. Bytes are sent as etcd wants them."""
     keys = folder / "store-credentials"
     tls = ssl.create_default_context(cafile=keys / "ca.pem")
     tls.load_cert_chain(keys / "node.pem", keys / "node-key.pem")
-    member = tomllib.loads((folder / "cluster.toml").read_text())["cluster"]["nodes"]["etcd"][0]
-    link = http.client.HTTPSConnection(member["address"], timeout=PATIENCE_SECONDS, context=tls)
+    members = tomllib.loads((folder / "cluster.toml").read_text())["cluster"]["nodes"]["etcd"]
+    address = members[member]["address"]
+    link = http.client.HTTPSConnection(address, timeout=PATIENCE_SECONDS, context=tls)
     body = json.dumps(fields, default=lambda value: base64.b64encode(value).decode())
     link.request("POST", f"/v3/{path}", body, {"Connection": "close"})
     return link.getresponse()

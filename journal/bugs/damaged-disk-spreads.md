@@ -1,4 +1,4 @@
-# One flipped bit on one etcd disk spreads to all three (partly open)
+# One flipped bit on one etcd disk spreads to all three
 
 **Found by** an independent model tester (tester31).
 
@@ -10,7 +10,11 @@ In a short result, `history` gave an `exact` count of 26 where 36 had been deliv
 **Fix, for the wrong answer.** Every result is compressed. All releases read that form. `ResultLog.NoFlippedBitChangesASmallResultUnnoticed` flips each bit of a stored result, and failed before the fix.
 The tester's script looks for the count in the stored bytes, so it cannot run on the new form. Another tester flipped a bit on a real disk and got an error, and 753 more flips each gave an error or the right answer. A stretch's count and a result's key still have no checksum. Short results that an earlier release stored stay without a checksum until they leave the store.
 
+## The damage no longer spreads
+
+[Checksums and audits](../store-damage.md) has the design, its costs and the ideas that were dropped. `tests/store_damage_test.py` flips a bit in each kind of record, on the leader and on a follower, and restarts all members in turn. Its four tests fail on 0.8.0.
+
 ## Still open
 
-The damage still spreads, and the record is then lost. No fix was tried, for lack of time, and there is no test, as it takes a real store that is over 10,000 entries old.
-The guards could compare `HashKV` before a member gives up its data, and rebuild the odd one. etcd's own periodic check is no cure, as it stops all writes when one member differs.
+A checksum cannot cover the revision that etcd gives a record, as the writer does not know it. A bit that flips in those few bytes is found only by the next audit, which at 2 GiB of results takes 35 minutes. A node that reads such a record from the damaged member meanwhile can make a write conditional on the wrong revision, which only that member then takes, and acknowledges. `ChecksumsTest.KnownBugNorDoesOneOfItsRevision` shows the gap. It was found by reading.
+Records that earlier releases wrote keep their bytes, so a read of one is not checked, though an audit finds the damage.

@@ -226,6 +226,14 @@ absl::Status Status(const StatusOptions& options) {
       }
     }
   }
+  for (size_t member = 0; member < members.size(); ++member) {
+    if (members[member] != etcd::MemberHealth::kUp) continue;
+    const std::vector<std::string> keys = self->store_admin().DamagedAt(member);
+    if (keys.empty()) continue;
+    health.problems.push_back(fmt::format(
+        "The copy of the store on etcd {} is damaged at {}. Its guard's log says what it does.",
+        member, Printable(absl::StrJoin(keys, ", "))));
+  }
   if (!read.ok()) {
     health.problems.push_back("Cannot read the store: " + std::string(read.message()) + '.');
   }

@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "etcd/etcd_checksums.h"
 #include "etcd/etcd_compactor.h"
 #include "etcd/etcd_json.h"
 #include "etcd/etcd_store.h"
@@ -96,15 +97,23 @@ absl::StatusOr<json> EtcdAdmin::Find(size_t member) {
   return json();
 }
 
-bool EtcdAdmin::IsLeader(Nanos patience) {
-  return IsOfLeader(
-      Call(options_.self, "/v3/maintenance/status", json::object(), patience).value_or(json()));
+std::vector<std::string> EtcdAdmin::DamagedAt(size_t member) {
+  loop_
+      .Await<absl::StatusOr<std::optional<GuardState>>>(
+          [&](auto done) { health_.AskGuard(member, done); })
+      .IgnoreError();
+  return health_.DamagedAt(member);
 }
 
-absl::Status EtcdAdmin::HandLeadershipTo(size_t member) {
-  NP_ASSIGN_OR_RETURN(const json listed, Find(member));
+bool EtcdAdmin::Leads(size_t member, Nanos patience) {
+  return IsOfLeader(
+      Call(member, "/v3/maintenance/status", json::object(), patience).value_or(json()));
+}
+
+absl::Status EtcdAdmin::HandLeadership(size_t from, size_t to) {
+  NP_ASSIGN_OR_RETURN(const json listed, Find(to));
   const json target = {{"targetID", Child(listed, "ID")}};
-  return Call(options_.self, "/v3/maintenance/transfer-leadership", target).status();
+  return Call(from, "/v3/maintenance/transfer-leadership", target).status();
 }
 
 absl::StatusOr<std::string> EtcdAdmin::ValueOf(const std::string& key) {
@@ -169,7 +178,11 @@ absl::Status EtcdAdmin::PromoteSelf() {
   return Call(healthy_, "/v3/cluster/member/promote", {{"ID", Child(self, "ID")}}).status();
 }
 
-std::string NewEpoch() { return net::RandomHex(kEpochBytes); }
+std::string NewEpoch() {
+  std::string epoch = net::RandomHex(kEpochBytes);
+  AppendChecksum(store::kEpochKey, epoch);
+  return epoch;
+}
 
 absl::Status EtcdAdmin::BeginEpoch() { return Put(store::kEpochKey, NewEpoch()); }
 

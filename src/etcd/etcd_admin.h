@@ -25,8 +25,11 @@ class EtcdAdmin {
   std::vector<MemberHealth> Health();
   EtcdHealth& health() { return health_; }
 
-  bool IsLeader(Nanos patience = 0);
-  absl::Status HandLeadershipTo(size_t member);
+  std::vector<std::string> DamagedAt(size_t member);  // Some keys, as its guard says.
+
+  bool IsLeader(Nanos patience = 0) { return Leads(options_.self, patience); }
+  bool Leads(size_t member, Nanos patience = 0);
+  absl::Status HandLeadership(size_t from, size_t to);
   absl::StatusOr<std::string> ValueOf(const std::string& key);  // Empty if there is none.
   // Whether this member would list that one to a peer that joins. It needs no quorum.
   bool TellsPeersOf(uint64_t id);

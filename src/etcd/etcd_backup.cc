@@ -11,6 +11,7 @@
 #include "base/file.h"
 #include "base/time_format.h"
 #include "etcd/etcd_alone.h"
+#include "etcd/etcd_audit.h"
 #include "etcd/etcd_database.h"
 #include "etcd/etcd_folder.h"
 #include "net/socket.h"
@@ -249,6 +250,12 @@ absl::StatusOr<uint64_t> SaveBackup(runtime::EventLoop& loop, const EtcdOptions&
       absl::UnavailableError("the store has no quorum: see `needlepoint status`");
   for (size_t member = 0; member < options.members.size(); ++member) {
     if (!admin.HasQuorum(member) || !admin.CatchUp(member, kPatience).ok()) continue;
+    Audit audit(loop, options, tls, member);
+    failure = audit.Continue(kNever);
+    if (audit.CanBeRepaired()) {
+      failure = absl::UnavailableError("the store is being repaired: see `needlepoint status`");
+    }
+    if (!failure.ok()) continue;
     unlink(partial.c_str());
     Output out(partial);
     if (!out.status().ok()) return BadInput("{}", std::string(out.status().message()));

@@ -75,7 +75,8 @@ void EtcdClient::Attempt(const SharedCall& call) {
       next_probes_ = 0;
       if (!reply.ok()) return Finish(call, reply.status());
       Heard(route.member, reply->header);
-      Finish(call, Answer{*std::move(reply), call->copies > 1});
+      Finish(call,
+             Answer{*std::move(reply), call->copies > 1, route.member, std::move(call->request)});
       if (route.member == current_) ResendStranded();
       return;
     }

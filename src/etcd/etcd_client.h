@@ -30,6 +30,8 @@ class EtcdClient {
   struct Answer {
     Reply reply;
     bool repeated = false;  // Another copy of the call may have been applied, or may still be.
+    size_t member = 0;      // That gave it.
+    net::HttpRequest request;
   };
   using Done = std::function<void(absl::StatusOr<Answer>)>;
 

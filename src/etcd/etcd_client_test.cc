@@ -56,6 +56,11 @@ class EtcdClientTest : public testing::Test {
   std::vector<EtcdClient::Answer> answers_;
 };
 
+TEST(StatusOfMember, AWriteThatALeaderDropsAsItHandsOverMayBeSentAgain) {
+  constexpr uint64_t kUnknown = 2;
+  EXPECT_TRUE(absl::IsUnavailable(StatusOfMember(kUnknown, "raft proposal dropped")));
+}
+
 TEST_F(EtcdClientTest, CallsGoRoundASilentMember) {
   FakeMember& lost = InUse();
   lost.silent = true;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <fstream>
 #include <optional>
 
 #include "base/file.h"
@@ -105,6 +106,17 @@ absl::Status ForgetLogPosition(const std::filesystem::path& database) {
                               static_cast<off_t>(*position)) == sizeof kStart &&
                        fsync(file.number()) == 0;
   return written ? absl::OkStatus() : SystemError("cannot write " + database.string());
+}
+
+bool HoldsRecord(const std::filesystem::path& database, std::string_view stored) {
+  constexpr size_t kStepBytes = 4 << 20;
+  std::ifstream in(database, std::ios::binary);
+  std::string block(kStepBytes + stored.size(), '\0');
+  for (std::streamoff at = 0; in.seekg(at); at += kStepBytes) {
+    in.read(block.data(), std::ssize(block));
+    if (memmem(block.data(), in.gcount(), stored.data(), stored.size()) != nullptr) return true;
+  }
+  return false;
 }
 
 }  // namespace needlepoint::etcd

@@ -11,4 +11,7 @@ namespace needlepoint::etcd {
 // etcd would skip that many entries of the new one. etcd's own tool for this is packaged apart.
 absl::Status ForgetLogPosition(const std::filesystem::path& database);
 
+// Whether a stopped member's file has this record, as Page::Record::stored gives it, in any place.
+bool HoldsRecord(const std::filesystem::path& database, std::string_view stored);
+
 }  // namespace needlepoint::etcd

@@ -16,9 +16,9 @@ using protozero::pbf_writer;
 constexpr size_t kPrefixBytes = 5;  // A flag of compression, and the message's length.
 
 // etcd gives these before it proposes anything.
-constexpr std::array<std::string_view, 4> kRefusals = {
+constexpr std::array<std::string_view, 5> kRefusals = {
     "etcdserver: no leader", "etcdserver: not capable", "etcdserver: too many requests",
-    "etcdserver: rpc not supported for learner"};
+    "etcdserver: rpc not supported for learner", "raft proposal dropped"};
 
 net::HttpRequest GrpcCall(std::string_view method, const std::function<void(pbf_writer&)>& write) {
   std::string body(kPrefixBytes, '\0');
@@ -109,12 +109,15 @@ Header HeaderIn(const pbf_reader& message) {
   return header;
 }
 
-// The answer to a read, and an event, both have their pairs in field 2.
-void AddPairs(const pbf_reader& in, std::vector<store::Entry>& entries) {
+store::Entry EntryIn(const pbf_reader& pair) {
   enum : uint8_t { kKey = 1, kModified = 3, kValue = 5 };
-  EachMessage(in, 2, [&](const pbf_reader& pair) {
-    entries.push_back({BytesAt(pair, kKey), BytesAt(pair, kValue), NumberAt(pair, kModified)});
-  });
+  return {BytesAt(pair, kKey), BytesAt(pair, kValue), NumberAt(pair, kModified)};
+}
+
+constexpr uint32_t kPairsField = 2;  // In the answer to a read, and in an event.
+
+void AddPairs(const pbf_reader& in, std::vector<store::Entry>& entries) {
+  EachMessage(in, kPairsField, [&](const pbf_reader& pair) { entries.push_back(EntryIn(pair)); });
 }
 
 template <typename Read>
@@ -164,6 +167,10 @@ net::HttpRequest WatchCall(const store::KeyRange& range, store::Revision after) 
   });
 }
 
+net::HttpRequest PageCall(const store::Operation& read) {
+  return GrpcCall("KV/Range", [&](pbf_writer& out) { WriteRead(out, read); });
+}
+
 net::HttpRequest QuorumCall() {
   return GrpcCall("KV/Range", [](pbf_writer& out) { WriteRange(out, NoSuchKey()); });
 }
@@ -211,6 +218,23 @@ absl::StatusOr<store::TxnResult> ReadTxnResult(const Reply& reply) {
       EachMessage(answer, kOfRead, [&](const pbf_reader& read) { AddPairs(read, entries); });
     });
     return result;
+  });
+}
+
+size_t Page::Bytes() const {
+  size_t bytes = 0;
+  for (const Record& record : records) bytes += record.stored.size();
+  return bytes;
+}
+
+absl::StatusOr<Page> ReadPage(const Reply& reply) {
+  enum : uint8_t { kMore = 3, kCount = 4 };
+  return ReadMessage(reply.message, [&](const pbf_reader& in) {
+    Page page{reply.header.revision, {}, NumberAt(in, kMore) != 0, NumberAt(in, kCount)};
+    EachMessage(in, kPairsField, [&](const pbf_reader& pair) {
+      page.records.push_back({EntryIn(pair), std::string(pair.data())});
+    });
+    return page;
   });
 }
 

@@ -9,6 +9,7 @@ namespace needlepoint::etcd {
 // A member that has no leader refuses each of these at once, instead of holding it.
 net::HttpRequest TxnCall(const store::Txn& txn);
 net::HttpRequest WatchCall(const store::KeyRange& range, store::Revision after);  // Of puts.
+net::HttpRequest PageCall(const store::Operation& read);
 // The least of reads that a member answers only while it is part of a quorum.
 net::HttpRequest QuorumCall();
 // Fails if the member has compacted that revision away.
@@ -33,6 +34,23 @@ absl::Status StatusOfMember(uint64_t grpc_code, const std::string& message);
 absl::StatusOr<Reply> ReadReply(absl::StatusOr<net::HttpResponse> response);
 
 absl::StatusOr<store::TxnResult> ReadTxnResult(const Reply& reply);
+
+// The first records of a range, in one member's copy.
+struct Page {
+  struct Record {
+    store::Entry entry;
+    std::string stored;  // As in the member's file, if the value was asked for.
+  };
+
+  size_t Bytes() const;
+
+  store::Revision revision = 0;  // The member's latest.
+  std::vector<Record> records;
+  bool more = false;
+  int64_t count = 0;  // Of the whole range.
+};
+
+absl::StatusOr<Page> ReadPage(const Reply& reply);
 
 struct WatchNews {
   Header header;

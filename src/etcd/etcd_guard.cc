@@ -8,9 +8,11 @@
 #include "base/file.h"
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_alone.h"
+#include "etcd/etcd_damage_watch.h"
 #include "etcd/etcd_folder.h"
 #include "etcd/etcd_guard_rules.h"
 #include "etcd/etcd_lookout.h"
+#include "etcd/etcd_source_check.h"
 #include "etcd/etcd_stall_watch.h"
 #include "etcd/etcd_swelling.h"
 #include "net/connection.h"
@@ -52,6 +54,7 @@ class Guard {
         alone_(loop, options, tls),
         lookout_(loop, options_, admin_, state_),
         stall_watch_(loop, options_, tls, state_),
+        source_check_(loop, options_, tls, admin_),
         last_change_(options) {
     state_.cluster_id = options.cluster_id;
     for (size_t member = 0; member < options.members.size(); ++member) {
@@ -67,6 +70,7 @@ class Guard {
     while (true) {
       NP_ASSIGN_OR_RETURN(Process etcd, Start(std::exchange(override, Override::kNone)));
       NP_RETURN_IF_ERROR(Tend(etcd));
+      damage_watch_.reset();
       state_.serving = state_.voting = runs_on_own_data_ = false;
     }
   }
@@ -108,6 +112,7 @@ class Guard {
 
   absl::StatusOr<Process> StartSafely() {
     NoteStopped();
+    source_check_.Reset();
     last_notice_ = net::SteadyNow();
     while (true) {
       if (state_.disk.full == HasRoom()) NoteStopped();
@@ -274,12 +279,17 @@ class Guard {
 
   // The disk is wiped only after the others have committed the removal, and so all before it.
   absl::StatusOr<std::vector<size_t>> Enlist(const GuardStates& states, uint64_t term) {
+    NP_ASSIGN_OR_RETURN(const bool is_sound, source_check_.Advance());
     NP_ASSIGN_OR_RETURN(const bool votes, admin_.IsVoter(options_.self));
     if (votes && !MayRemoveVoter(states, options_.self, options_.self)) {
       return absl::UnavailableError("another guard is silent, or may be removing a member");
     }
     NP_RETURN_IF_ERROR(admin_.Remove(options_.self));
     NP_RETURN_IF_ERROR(MarkRejoining(options_, std::nullopt));
+    if (!is_sound && state_.disk.log.end.HasData()) {
+      spdlog::error("no other member's copy is sound: moving this one's data to `replaced`");
+      SetDataAside(options_);
+    }
     Wipe(term);
     trusted_ = false;
     NoteStopped();
@@ -362,6 +372,7 @@ class Guard {
     if (!state_.serving) {
       MarkRejoined(options_);
       MarkRestoreDone(options_);
+      damage_watch_.emplace(options_, tls_);
     }
     trusted_ = state_.removing = false;
     state_.serving = state_.voting = true;
@@ -378,8 +389,25 @@ class Guard {
     }
     if (admin_.IsLeader()) admin_.RationSpace();
     if (everyone_.size() > 1) lookout_.Tend(states);
+    if (damage_watch_ && damage_watch_->CanBeRepaired() && StepAsideForRepair(states)) {
+      return absl::DataLossError("this member's copy is damaged, and another's is sound");
+    }
     if (!swelling_.IsHeldByAReader()) return absl::OkStatus();
     return absl::AbortedError("this member cannot free space, as if a backup had stalled");
+  }
+
+  // Whether the member may stop now. It stays while the others need its vote.
+  bool StepAsideForRepair(const GuardStates& states) {
+    const auto sound = std::ranges::find_if(everyone_, [&](size_t other) {
+      return other != options_.self && states[other] && states[other]->serving &&
+             admin_.health().DamagedAt(other).empty();
+    });
+    if (sound == everyone_.end()) return false;
+    if (admin_.IsLeader() && !admin_.HandLeadership(options_.self, *sound).ok()) return false;
+    state_.removing = true;
+    state_.removing = MayRemoveVoter(admin_.AskGuards(), options_.self, options_.self) &&
+                      std::ranges::count(admin_.Health(), MemberHealth::kUp) == std::ssize(states);
+    return state_.removing;
   }
 
   // It grows, as a large store is slow to start.
@@ -406,7 +434,8 @@ class Guard {
         socket, net::Connection::Handlers{[](auto&, auto) {}, [](auto&) {}}, 0);
     connection->Start();
     connection->Write(GuardAnswer(
-        state_, {lookout_.Verdicts(), last_change_.time(), last_change_.is_guess(), heard_}));
+        state_, {lookout_.Verdicts(), last_change_.time(), last_change_.is_guess(), heard_},
+        damage_watch_ ? damage_watch_->Keys() : std::vector<std::string>()));
   }
 
   void Notice(const std::string& text) {
@@ -426,6 +455,8 @@ class Guard {
   Rounds heard_;
   Lookout lookout_;
   StallWatch stall_watch_;
+  SourceCheck source_check_;
+  std::optional<DamageWatch> damage_watch_;  // While the member serves.
   LastChange last_change_;
   uint64_t failed_attempts_ = 0;
   uint64_t failed_starts_ = 0;     // Of those, where etcd ended by itself without having served.

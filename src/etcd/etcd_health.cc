@@ -85,10 +85,12 @@ std::string_view HealthName(MemberHealth health) {
   return kNames[static_cast<size_t>(health)];
 }
 
-std::string GuardAnswer(const GuardState& state, const GuardNotes& notes) {
+std::string GuardAnswer(const GuardState& state, const GuardNotes& notes,
+                        const std::vector<std::string>& damaged) {
   std::string frames;
   net::AppendFrame(frames, wire::Encode(state));
   net::AppendFrame(frames, wire::Encode(CountedBackFrom(net::WallNow(), notes)));
+  net::AppendFrame(frames, wire::Encode(damaged));
   return frames;
 }
 
@@ -148,7 +150,8 @@ void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardS
       asked.asking = false;
       asked.silent = !state && !asked.refused;
       if (state) {
-        asked.notes = std::move(notes);
+        asked.notes = std::move(notes).value_or(GuardNotes{});
+        asked.damaged = std::move(damaged);
         asked.hung_up = false;
         std::swap(asked.line, line);
       }
@@ -161,16 +164,21 @@ void EtcdHealth::AskGuard(size_t member, std::function<void(std::optional<GuardS
     Nanos began = net::WallNow();
     std::weak_ptr<net::Socket> line;
     std::optional<GuardState> state;
-    GuardNotes notes;
+    std::optional<GuardNotes> notes;
+    std::vector<std::string> damaged;
   };
   Member& asked = members_[member];
   asked.asking = true;
   const auto question = std::make_shared<Question>(Question{asked, std::move(done)});
   const auto take = [this, question](std::string_view payload) {
     if (!question->done) return;
-    if (question->state) {
+    if (question->notes) {
+      question->damaged =
+          wire::Decode<std::vector<std::string>>(payload).value_or(std::vector<std::string>());
+    } else if (question->state) {
       const GuardNotes notes = wire::Decode<GuardNotes>(payload).value_or(GuardNotes{});
       question->notes = CountedBackFrom(question->began, notes);
+      return;
     } else if (const auto state = wire::Decode<GuardState>(payload);
                state.ok() && state->cluster_id == options_.cluster_id) {
       question->state = *state;

@@ -57,7 +57,10 @@ struct GuardNotes {
 };
 
 // What a guard sends as soon as it accepts a connection.
-std::string GuardAnswer(const GuardState& state, const GuardNotes& notes);
+// `damaged` has the keys of some records that its member's copy has wrong. Guards below level 4
+// neither tell nor read that.
+std::string GuardAnswer(const GuardState& state, const GuardNotes& notes,
+                        const std::vector<std::string>& damaged = {});
 
 enum class MemberHealth : uint8_t {
   kUp,            // It serves a linearizable read.
@@ -78,12 +81,17 @@ class EtcdHealth {
   // Does not wait for a guard that was silent the last time, but asks it for the next.
   void AskGuards(std::function<void(GuardStates)> done);
 
+  void AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done);
+
   // Times a request that the member answers by itself. None if it gives no answer.
   void TimeRoundTrip(size_t member, std::function<void(std::optional<Nanos>)> done);
 
   // Whether the guard that last answered has hung up, and none ran there when it was last asked.
   bool HasEnded(size_t member) const;
   const GuardNotes& NotesOf(size_t member) const { return members_[member].notes; }  // The latest.
+  const std::vector<std::string>& DamagedAt(size_t member) const {
+    return members_[member].damaged;
+  }
 
  private:
   struct Member {
@@ -92,6 +100,7 @@ class EtcdHealth {
     bool refused = false;
     bool asking = false;
     GuardNotes notes;
+    std::vector<std::string> damaged;
     // That of its last answer. Only a guard that ends closes it in order. A firewall refuses calls
     // just as a host without a guard does, but it resets this line or leaves it open.
     std::weak_ptr<net::Socket> line;
@@ -99,7 +108,6 @@ class EtcdHealth {
   };
 
   void CheckMember(size_t member, std::function<void(MemberHealth)> done);
-  void AskGuard(size_t member, std::function<void(std::optional<GuardState>)> done);
 
   runtime::EventLoop& loop_;
   const EtcdOptions options_;

@@ -84,7 +84,7 @@ void Lookout::Tend(const GuardStates& states) {
       absences_.Decide([this](size_t guard) { return admin_.health().NotesOf(guard).verdicts; });
   if (step.kind == Absences::Step::Kind::kRemove) Remove(step);
   if (step.kind == Absences::Step::Kind::kHandOver && states[step.third] &&
-      admin_.HandLeadershipTo(step.third).ok()) {
+      admin_.HandLeadership(options_.self, step.third).ok()) {
     spdlog::warn("member {} does not follow this one: handed the leadership to member {}",
                  step.absent, step.third);
   }

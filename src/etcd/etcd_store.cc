@@ -1,6 +1,7 @@
 #include "etcd/etcd_store.h"
 
 #include <algorithm>
+#include <set>
 
 #include "store/keys.h"
 #include "store/result_log.h"
@@ -27,6 +28,11 @@ constexpr char kNoRoom[] = "the store has no room for results";
 bool PutsAResult(const store::Operation& operation) {
   return operation.kind == store::Operation::Kind::kPut &&
          operation.range.first.starts_with(store::kResults.prefix);
+}
+
+bool HasDamage(const std::vector<store::Entry>& entries) {
+  return std::ranges::any_of(
+      entries, [](const store::Entry& entry) { return ChecksumOf(entry) == Checksum::kFails; });
 }
 
 store::Condition EpochIs(const std::string& epoch) {
@@ -179,6 +185,7 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
       return CloseAll();
     }
     if (news.canceled) return Move(stream);
+    if (HasDamage(news.puts) && IsWorthAnotherMember(stream, news)) return Move(stream);
     if (news.created) {
       if (std::exchange(stream.created_before, true)) on_reopened_();
       return;
@@ -188,6 +195,14 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
     if (++stream.messages > stream.sound_messages) return Reopen(stream, 0);
     Take(stream, news);
     if (stream.messages % kMessagesBetweenChecks == 0 && !stream.cancel_check) CheckForGap(stream);
+  }
+
+  // Whether one is left that has not given this stretch of revisions with damage.
+  bool IsWorthAnotherMember(const Stream& stream, const WatchNews& news) {
+    if (held_.through >= damaged_through_) damaged_at_.clear();
+    damaged_through_ = news.puts.back().modified;
+    damaged_at_.insert(stream.member);
+    return damaged_at_.size() < client_.size();
   }
 
   void Take(Stream& stream, WatchNews& news) {
@@ -220,6 +235,8 @@ class EtcdStore::Watch : public std::enable_shared_from_this<Watch> {
   store::Changes held_;  // Every put in (handed_over_, held_.through].
   size_t held_bytes_ = 0;
   absl::Status failure_;
+  std::set<size_t> damaged_at_;  // The members that have given damage, up to this revision:
+  store::Revision damaged_through_ = 0;
 
   Done done_;
   uint64_t turn_ = 0;
@@ -242,6 +259,7 @@ bool IsRestoredStore(const absl::Status& status) { return status.message() == kR
 void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done) {
   const bool needs_room = !txn.makes_room && std::ranges::any_of(txn.then, PutsAResult);
   if (needs_room && crowded_) return RunIfRoomy(std::move(txn), std::move(done));
+  checksums_.AddTo(txn);
   if (needs_room) {
     txn.conditions.push_back(store::NoKeyIn({store::kCrowdedKey}));
     txn.otherwise.push_back(store::Get({store::kCrowdedKey}));
@@ -254,16 +272,14 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
   txn.otherwise.push_back(store::Get({store::kEpochKey}));
   // A write in either branch sends all of it through the log, where no state is old.
   if (txn.for_client) txn.otherwise.push_back(store::Delete({std::string(1, '\0')}));
-  client_.Call(TxnCall(txn), [this, fenced, needs_room, for_client = txn.for_client, seen = latest_,
-                              done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
-    NoteOutcome(answer.status());
-    if (!answer.ok()) return done(answer.status());
-    absl::StatusOr<store::TxnResult> read = ReadTxnResult(answer->reply);
+  auto answered = [this, fenced, needs_room, for_client = txn.for_client, seen = latest_,
+                   written = checksums_.WhenWritten(txn),
+                   done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return done(read.status());
     store::TxnResult& result = *read;
-    result.repeated = answer->repeated;
     if (result.revision < seen) return ExplainStepBack(seen, done);
     latest_ = std::max(latest_, result.revision);
+    if (result.succeeded) written(result.revision);
     if (for_client && !result.succeeded && !result.entries.empty()) result.entries.pop_back();
     if (!fenced || !result.succeeded) {
       if (absl::Status same = TakeEpoch(result); !same.ok()) return done(same);
@@ -274,6 +290,27 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
       result.entries.pop_back();
     }
     done(std::move(result));
+  };
+  Call(TxnCall(txn), 0, std::move(answered));
+}
+
+void EtcdStore::Call(net::HttpRequest request, size_t refused,
+                     std::function<void(absl::StatusOr<store::TxnResult>)> done) {
+  client_.Call(std::move(request), [this, refused, done = std::move(done)](
+                                       absl::StatusOr<EtcdClient::Answer> answer) {
+    NoteOutcome(answer.status());
+    if (!answer.ok()) return done(answer.status());
+    absl::StatusOr<store::TxnResult> read = ReadTxnResult(answer->reply);
+    if (!read.ok()) return done(read.status());
+    if (refused + 1 < client_.size() && std::ranges::any_of(read->entries, HasDamage)) {
+      client_.Avoid(answer->member);
+      return Call(std::move(answer->request), refused + 1, done);
+    }
+    read->repeated = answer->repeated || refused > 0;
+    for (std::vector<store::Entry>& entries : read->entries) {
+      for (store::Entry& entry : entries) checksums_.RemoveFrom(entry);
+    }
+    done(std::move(read));
   });
 }
 
@@ -331,6 +368,7 @@ void EtcdStore::Wait(store::KeyRange range, store::Revision after,
   (*watch)->Serve(after, [this, done = std::move(done)](absl::StatusOr<store::Changes> changes) {
     if (changes.ok() && !changes->puts.empty()) {
       latest_ = std::max(latest_, changes->puts.back().modified);
+      for (store::Entry& entry : changes->puts) checksums_.RemoveFrom(entry);
     }
     done(std::move(changes));
   });

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "etcd/etcd_checksums.h"
 #include "etcd/etcd_client.h"
 #include "etcd/etcd_compactor.h"
 #include "store/store.h"
@@ -23,6 +24,8 @@ bool IsRestoredStore(const absl::Status& status);
 // No transaction succeeds in another epoch than the first that it saw. It stops the loop instead,
 // and its owner must start again from nothing. So it does if the revisions go back.
 //
+// A record whose checksum fails is read from another member. If all have it so, its value is empty.
+//
 // It must outlive the running of its loop.
 class EtcdStore : public store::Store {
  public:
@@ -36,12 +39,18 @@ class EtcdStore : public store::Store {
             std::function<void(absl::StatusOr<store::Changes>)> done) override;
   void Compact(store::Revision revision) override { compactor_.Want(revision); }
 
+  // The cluster's, which says whether what is written gets a checksum.
+  void NoteLevel(uint32_t level) { checksums_.Enable(level >= kChecksumLevel); }
+
   // Empty if the store was never restored, or has not answered yet.
   std::string epoch() const { return epoch_.value_or(""); }
 
  private:
   class Watch;
 
+  // `refused` is how many members have answered it with a damaged record.
+  void Call(net::HttpRequest request, size_t refused,
+            std::function<void(absl::StatusOr<store::TxnResult>)> done);
   // Removes the read of the epoch from the result.
   absl::Status TakeEpoch(store::TxnResult& result);
   void RunIfRoomy(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done);
@@ -52,6 +61,7 @@ class EtcdStore : public store::Store {
   runtime::EventLoop& loop_;
   EtcdClient client_;
   EtcdCompactor compactor_;
+  Checksums checksums_;
   std::list<std::shared_ptr<Watch>> watches_;
   std::optional<std::string> epoch_;
   store::Revision latest_ = 0;  // Of the answers and puts so far.

@@ -74,6 +74,7 @@ absl::StatusOr<FirstPlan> MakeFirstPlan(const deploy::ClusterFile& cluster,
 absl::Status Commit(Participant& self, FirstPlan first) {
   allocate::Decision& decision = first.decision;
   runtime::EventLoop& loop = self.loop();
+  self.NoteLevel(decision.plan.members);
   // This host's clock may be the wrong one.
   Nanos lead = self.OthersLead().value_or(0);
   if (std::abs(lead) <= timekeeping::kTolerance) lead = 0;

@@ -186,6 +186,7 @@ absl::Status CheckLevel(const plan::Members& members) {
 
 void Participant::Learn(const plan::Members& members) {
   if (absl::Status known = CheckLevel(members); !known.ok()) return loop_.Stop(std::move(known));
+  NoteLevel(members);
   if (vacated_) vacated_->Note(members);
   const auto before = nodes_;
   for (uint32_t id = 0; id < members.switches.size(); ++id) {
@@ -235,6 +236,7 @@ absl::Status Participant::FollowPlans(Nanos timeout, deploy::ClusterFile::Moves 
     NP_ASSIGN_OR_RETURN(const Window present, PresentWindow(cluster_, *read->present));
     if (const auto& members = catalog->members) {
       followed_members_ = *members;
+      NoteLevel(*members);
       cluster_.Follow(*members, present, moves);
     }
     nodes_ = NodeAddresses(cluster_);

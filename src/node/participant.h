@@ -39,6 +39,7 @@ class Participant {
   runtime::EventLoop& loop() { return loop_; }
   store::Store& store() { return served_store_ ? *served_store_ : store_; }
   const store::PlanRelay& relay() const { return *relay_; }  // Of a planner or a stream node.
+  void NoteLevel(const plan::Members& members) { store_.NoteLevel(members.level); }
   etcd::EtcdAdmin& store_admin() { return store_admin_; }
 
   void Identify(protocol::NodeId self);

@@ -15,6 +15,13 @@ inline constexpr char kEpochKey[] = "epoch";
 // The leading planner. If the key is deleted, the first planner to notice takes the lead.
 inline constexpr char kLeaderKey[] = "planners/leader";
 
+inline constexpr char kCursorPrefix[] = "cursors/";
+
+// No condition may compare the value of another key, whose stored bytes the node cannot tell.
+inline bool IsComparedByValue(std::string_view key) {
+  return key == kLeaderKey || key.starts_with(kCursorPrefix);
+}
+
 // Sorts as the number does. Negative numbers count as 0.
 inline std::string Padded(int64_t number) { return fmt::format("{:020}", number < 0 ? 0 : number); }
 

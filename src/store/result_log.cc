@@ -25,8 +25,6 @@ constexpr size_t kLeastBundledResults = 3;  // A bundle takes two keys.
 constexpr size_t kMaxBundleBytes = 64'000;  // Unpacked.
 constexpr size_t kWindowDigits = 20;
 
-constexpr const char* kCursorPrefix = "cursors/";
-
 struct Record {
   Nanos committed = 0;
   PackedLine line;

@@ -7,6 +7,7 @@
 #include "api/token_routes.h"
 #include "control/token_nets.h"
 #include "planner/test_planners.h"
+#include "protocol/level.h"
 
 namespace needlepoint::api {
 namespace {
@@ -254,6 +255,7 @@ TEST_P(RightsTest, ALimitedWriterAsksOnlyAboutItsNets) {
            {"filter tcp.dstport == 80 | filter ip.src == 192.0.2.7 and ip.ttl > 3", 200},
            {"filter ip.dst in 192.0.2.0/24 or ipv6.dst in 2001:db8:1::/48", 200},
            {"filter ip.dst in 192.0.2.0/23", 403},
+           {"filter udp.srcport == 53 and dns.a in 192.0.2.0/24", 403},
            {"filter not ip.dst in 192.0.2.0/24", 403},
            {"filter ip.dst in 192.0.2.0/24 or tcp.dstport == 80", 403},
            {"map ip.src, own = 192.0.2.7 | filter own in 192.0.2.0/24", 403}})
@@ -263,6 +265,77 @@ TEST_P(RightsTest, ALimitedWriterAsksOnlyAboutItsNets) {
       packets | filter ip.dst in 192.0.2.0/24 | reduce n = count() by in_port
         | join others on in_port })"),
             403);
+}
+
+TEST_P(RightsTest, ALimitedWriterCanNeitherBlockNorPageAnybodyElse) {
+  ASSERT_TRUE(Submit({.level = 2}).ok());
+  AddToken('n', Json::parse(R"({"label": "customer=acme", "write": true,
+                                "nets": ["192.0.2.0/24", "198.51.100.16/28"]})"));
+  AddToken('t', {{"label", "on_call=red"}});
+  const auto status = [&](const std::string& labels, const std::string& rest) {
+    Json change = Json::parse(R"({"sources": [{}]})");
+    change["sources"][0]["text"] = fmt::format(R"(query q [customer = "acme"{}] {})", labels, rest);
+    return Ask('n', {.method = "POST", .path = "/v1/plans", .body = change.dump()}).status;
+  };
+  const std::string block = R"(, block = "TCP")";
+  const std::string grouped = block + R"(, group_alerts_by = "")";
+  for (const auto& [labels, steps, expected] :
+       std::vector<std::tuple<std::string, std::string, int>>{
+           {block, "filter ip.dst in 192.0.2.0/24 | reduce n = count() by net.dst", 200},
+           {block, "filter ip.dst in 192.0.2.0/24 | distinct net = prefix(ip.dst, 24)", 200},
+           {block, "filter ip.dst in 192.0.2.0/24 | distinct net = prefix(ip.dst, 23)", 403},
+           {block, "filter ip.dst in 192.0.2.0/24 | distinct net = ip.src", 403},
+           {block, "filter ip.dst in 192.0.2.0/24 | distinct net = 203.0.113.9", 403},
+           {block, "filter ip.src in 192.0.2.0/24 | reduce n = count() by ip.dst", 403},
+           {"", "filter ip.src in 192.0.2.0/24 | reduce n = count() by ip.dst", 200},
+           {block, "filter ip.src in 192.0.2.0/24 or ip.dst in 192.0.2.0/24 | distinct ip.dst",
+            403},
+           {block, "filter ip.dst in 198.51.100.16/28 | distinct ip.dst", 200},
+           {grouped, "filter ip.dst in 198.51.100.16/28 | distinct ip.dst", 403},
+           {"", "filter ip.dst in 192.0.2.0/24 | distinct customer = ip.ttl", 403},
+           {"", "filter ip.dst in 192.0.2.0/24 | distinct on_call = ip.ttl", 403},
+           {"", "filter ip.dst in 192.0.2.0/24 | reduce customer = count()", 200},
+           {R"(, on_call = "red")", "filter ip.dst in 192.0.2.0/24 | distinct ip.dst", 403}})
+    EXPECT_EQ(status(labels, "{ packets | " + steps + " }"), expected) << labels << steps;
+  for (const char* stock : {"syn_flood", "udp_amplification", "held_connections"})
+    EXPECT_EQ(status(grouped, fmt::format("= {}(192.0.2.0/24);", stock)), 200) << stock;
+}
+
+TEST_P(RightsTest, AQuestionsTablesMustFitASwitchsMemory) {
+  ASSERT_TRUE(Submit({.level = protocol::BuildLevel()}).ok());
+  std::string table = "prefix";
+  std::string cells;
+  for (int column = 0; column < 60; ++column) {
+    table += fmt::format(",c{}", column);
+    cells += ",1";
+  }
+  for (int line = 1; line <= 6'200; ++line)
+    table +=
+        fmt::format("\n2001:db8:{0:x}::1-2001:db8:{0:x}:ffff:ffff:ffff:ffff:fffe{1}", line, cells);
+  Json body = Json::parse(R"({"sources": [{"path": "q.npq"}], "tables": [{"paths": ["t.csv"]}]})");
+  body["sources"][0]["text"] =
+      R"(table t from "t.csv" by prefix; query q { packets | filter net.src in t | distinct net.dst })";
+  body["tables"][0]["text"] = table + '\n';
+  const Reply reply = Ask(
+      'W',
+      {.method = "POST", .path = "/v1/past", .parameters = {{"from", "1m"}}, .body = body.dump()});
+  EXPECT_EQ(reply.status, 400);
+  EXPECT_NE(reply.body.find("each switch's memory"), std::string::npos) << reply.body;
+}
+
+TEST_P(RightsTest, ALabelsWritersShareOneListOfNets) {
+  ASSERT_TRUE(Submit({.level = 2}).ok());
+  AddToken('n', {{"label", "team=a"}, {"write", true}, {"nets", {"192.0.2.0/24"}}});
+  AddToken('o', {{"label", "team=a"}, {"write", true}, {"nets", {"198.51.100.0/24"}}});
+  Ask('W', {.method = "POST", .path = "/v1/tokens/n/revoke"});
+  const control::TokenBook book(Node().context());
+  time_.RunFor(control::kBeat);
+  const auto nets = book.NetsOfWriters("team", "a");
+  ASSERT_NE(nets, nullptr);
+  EXPECT_EQ(nets, book.NetsOfWriters("team", "a"));
+  EXPECT_TRUE(nets->Has(*ParsePrefix("192.0.2.7")) && nets->Has(*ParsePrefix("198.51.100.7")));
+  EXPECT_FALSE(nets->Has(*ParsePrefix("203.0.113.7")));
+  EXPECT_EQ(book.NetsOfWriters("team", "b"), nullptr);
 }
 
 TEST_P(RightsTest, ALimitedWriterMayAskAboutAPrefixThatItsNetsFill) {

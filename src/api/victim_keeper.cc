@@ -19,6 +19,7 @@ namespace needlepoint::api {
 namespace {
 
 using VictimClaims = VictimKeeper::Claims;
+using WritersNets = std::vector<std::shared_ptr<const control::TokenNets>>;
 
 // A wider key would fill the ring with everybody's traffic.
 constexpr int kWidestVictimV4 = 16;
@@ -67,13 +68,10 @@ bool KeepFairShares(VictimClaims& claims) {
   return true;
 }
 
-// `writers` has the tokens of each label that might have written the query. Also says whether the
-// record had more victims than there are places.
+// `writers` has the nets of each label whose tokens might have written the query. Also says whether
+// the record had more victims than there are places.
 std::pair<VictimClaims, bool> ClaimsOf(const delivery::SharedRecord& record, size_t tenant,
-                                       const std::vector<std::vector<control::Caller>>& writers) {
-  std::vector<std::vector<control::TokenNets>> limits;
-  limits.reserve(writers.size());
-  for (const auto& of_label : writers) limits.emplace_back(of_label.begin(), of_label.end());
+                                       const WritersNets& writers) {
   VictimClaims claims;
   for (const std::string& line : record->lines) {
     if (!MayNameVictims(line)) continue;
@@ -84,10 +82,7 @@ std::pair<VictimClaims, bool> ClaimsOf(const delivery::SharedRecord& record, siz
     }
     const size_t alert = HashBytes(event.contains("id") ? Dump(event["id"]) : line);
     for (const Prefix& victim : victims) {
-      const auto allows = [&](const std::vector<control::TokenNets>& tokens) {
-        return std::ranges::any_of(tokens, [&](const auto& nets) { return nets.Has(victim); });
-      };
-      if (std::ranges::all_of(limits, allows))
+      if (std::ranges::all_of(writers, [&](const auto& nets) { return nets->Has(victim); }))
         claims.try_emplace({tenant, victim},
                            VictimKeeper::Claim{{tenant, HashBytes(record->query), alert}});
     }
@@ -143,11 +138,11 @@ void VictimKeeper::Read() {
 void VictimKeeper::Judge(const delivery::SharedRecord& record,
                          const std::map<std::string, std::string>& labels) {
   std::string tenant;
-  std::vector<std::vector<control::Caller>> writers;
+  WritersNets writers;
   for (const auto& [label, value] : labels) {
-    std::vector<control::Caller> tokens = tokens_.WritersOf(label, value);
-    if (tokens.empty()) continue;
-    writers.push_back(std::move(tokens));
+    auto nets = tokens_.NetsOfWriters(label, value);
+    if (!nets) continue;
+    writers.push_back(std::move(nets));
     tenant += fmt::format("{}={},", label, value);
   }
   if (const auto customer = labels.find(allocate::kCustomerLabel);

@@ -75,6 +75,8 @@ absl::Status CheckCallersLimit(const Request& request) {
                       by.label_value));
     }
     NP_RETURN_IF_ERROR(nets.Check(*change.query));
+    NP_RETURN_IF_ERROR(CheckLabelsAreOwn(*change.query, by,
+                                         change.token_labels.value_or(std::set<std::string>())));
   }
   return absl::OkStatus();
 }

@@ -125,19 +125,18 @@ void TokenBook::CatchUpForWaiting() {
 }
 
 void TokenBook::Take(const std::vector<store::Entry>& entries) {
+  std::map<std::pair<std::string, std::string>, std::vector<Caller>> new_writers;
   for (const store::Entry& entry : entries) {
     const std::optional<Token> token = TokenIn({&entry, 1});
     if (!token) continue;
     auto& [modified, known] = by_name_[token->caller.name];
     if (entry.modified <= modified) continue;
     valid_.erase(known.caller.sha256);
-    const Caller& caller = known.caller;
-    if (const auto old = writers_.find({caller.label, caller.label_value});
-        old != writers_.end() && old->second.erase(caller.name) > 0 && old->second.empty())
-      writers_.erase(old);
+    const Caller& caller = token->caller;
+    if (!caller.nets.empty() && caller.sha256 != known.caller.sha256)
+      new_writers[{caller.label, caller.label_value}].push_back(caller);
     modified = entry.modified;
     known = *token;
-    if (!caller.nets.empty()) writers_[{caller.label, caller.label_value}].insert(caller.name);
     if (!known.revoked.empty()) {
       revoked_.insert(known.caller.sha256);
     } else if (revoked_.contains(known.caller.sha256)) {
@@ -145,6 +144,10 @@ void TokenBook::Take(const std::vector<store::Entry>& entries) {
     } else {
       valid_[known.caller.sha256] = known.caller;
     }
+  }
+  for (const auto& [label, tokens] : new_writers) {
+    std::shared_ptr<const TokenNets>& nets = nets_by_label_[label];
+    nets = std::make_shared<const TokenNets>(tokens, nets.get());
   }
   SyncRevoked();
 }
@@ -195,13 +198,10 @@ std::optional<std::set<std::string>> TokenBook::Labels() const {
   return labels;
 }
 
-std::vector<Caller> TokenBook::WritersOf(const std::string& label, const std::string& value) const {
-  std::vector<Caller> writers;
-  if (const auto names = writers_.find({label, value}); names != writers_.end()) {
-    for (const std::string& name : names->second)
-      writers.push_back(by_name_.at(name).second.caller);
-  }
-  return writers;
+std::shared_ptr<const TokenNets> TokenBook::NetsOfWriters(const std::string& label,
+                                                          const std::string& value) const {
+  const auto found = nets_by_label_.find({label, value});
+  return found == nets_by_label_.end() ? nullptr : found->second;
 }
 
 void TokenBook::Load() {

@@ -10,6 +10,7 @@
 
 #include "control/caller.h"
 #include "control/context.h"
+#include "control/token_nets.h"
 
 namespace needlepoint::control {
 
@@ -54,8 +55,10 @@ class TokenBook {
   // The names of the labels that its tokens are or were limited to. None if it may be out of date.
   std::optional<std::set<std::string>> Labels() const;
 
-  // The tokens that may write, or might until they were revoked, and are limited to that label.
-  std::vector<Caller> WritersOf(const std::string& label, const std::string& value) const;
+  // Those of all tokens that may write, or might until they were revoked, and are limited to that
+  // label. Null if there is none.
+  std::shared_ptr<const TokenNets> NetsOfWriters(const std::string& label,
+                                                 const std::string& value) const;
 
   // These ask the store. A change is logged in its commit, and is safe to repeat.
   void Confirm(const Caller& caller, std::function<void(absl::Status)> done);
@@ -93,8 +96,8 @@ class TokenBook {
   store::Revision caught_up_ = 0;
   Nanos last_contact_ = 0;  // On the steady clock.
   std::map<std::string, std::pair<store::Revision, Token>> by_name_;
-  std::map<std::string, Caller> valid_;                                           // By hash.
-  std::map<std::pair<std::string, std::string>, std::set<std::string>> writers_;  // Names by label.
+  std::map<std::string, Caller> valid_;  // By hash.
+  std::map<std::pair<std::string, std::string>, std::shared_ptr<const TokenNets>> nets_by_label_;
 };
 
 }  // namespace needlepoint::control

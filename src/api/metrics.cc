@@ -237,7 +237,7 @@ std::string FormatEarlyMetrics(const Health& health) {
 
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
                           const Health& health, const control::Snapshot* snapshot,
-                          const delivery::OpenAlerts* alerts, const control::Caller& caller) {
+                          const AlertCounts* alerts, const control::Caller& caller) {
   Families out;
   AddHealth(out, health);
   if (!caller.IsLimited()) {
@@ -254,17 +254,9 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
             snapshot->catalog.failed.size());
   }
   if (alerts != nullptr) {
-    int64_t firing = 0;
-    int64_t suspected = 0;
-    for (const auto& [name, query] : *alerts) {
-      for (const auto& [key, alert] : query.by_key) {
-        firing += alert.IsFiring() ? 1 : 0;
-        suspected += alert.phase == delivery::Phase::kSuspected ? 1 : 0;
-      }
-    }
-    out.Add("alerts_firing", "Alerts that have started and not ended.", firing);
+    out.Add("alerts_firing", "Alerts that have started and not ended.", alerts->firing);
     out.Add("alerts_suspected", "Firing alerts that are only suspected, as a switch is missing.",
-            suspected);
+            alerts->suspected);
   }
   return std::move(out).Format();
 }

@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "api/alert_reader.h"
 #include "api/health.h"
 #include "api/result_board.h"
 #include "planner/planner_node.h"
@@ -17,6 +18,6 @@ std::string FormatEarlyMetrics(const Health& health);
 // `snapshot` and `alerts` are null if the store could not give them.
 std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& results,
                           const Health& health, const control::Snapshot* snapshot,
-                          const delivery::OpenAlerts* alerts, const control::Caller& caller);
+                          const AlertCounts* alerts, const control::Caller& caller);
 
 }  // namespace needlepoint::api

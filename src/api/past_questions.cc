@@ -59,10 +59,17 @@ absl::StatusOr<std::shared_ptr<const past::Question>> MakeQuestion(
   request.query = *body.changes[0].query;
   NP_RETURN_IF_ERROR(control::TokenNets(caller).Check(request.query));
   size_t table_bytes = 0;
-  for (const query::TableRef& table : request.query.tables) table_bytes += table->packed().size();
-  if (table_bytes > kMostTableBytesOfQuestion)
-    return BadInput("its tables may take at most {} bytes when compressed",
-                    kMostTableBytesOfQuestion);
+  size_t table_memory = 0;
+  for (const query::TableRef& table : request.query.tables) {
+    table_bytes += table->packed().size();
+    table_memory += table->BytesInMemory();
+  }
+  if (table_bytes > kMostTableBytesOfQuestion || table_memory > query::kMaxTableBytesOfSwitch) {
+    return BadInput(
+        "its tables may take at most {} bytes when compressed, and {} of each switch's memory; "
+        "leave out the columns that it does not read",
+        kMostTableBytesOfQuestion, query::kMaxTableBytesOfSwitch);
+  }
   if (latest->plan->members.level < protocol::kRecordingLevel)
     return BadInput("the cluster's older nodes have no recording: finish the upgrade first");
   if (cluster.config.recording_bytes == 0)
@@ -146,7 +153,7 @@ void PastQuestions::Ask(const Call& call, const Respond& respond) {
                           begin);
         }));
   };
-  CompileBody(context, node_.latest(), call.body, OrFail<control::Request>(respond, make));
+  CompileBody(context, node_.latest(), call, OrFail<control::Request>(respond, make));
 }
 
 Reply PastQuestions::Begin(const control::Caller& caller,

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "api/lanes.h"
 #include "api/protocol.h"
 #include "query/limits.h"
 #include "query/table.h"
@@ -11,6 +12,7 @@ namespace {
 
 struct Compilation {
   ChangeRequest change;
+  size_t lane = 0;              // For the files of tables.
   std::set<std::string> named;  // The ids in its sources, if it failed to compile.
   store::TablePlaces unread;
   // The compiler finds a table by its id for as long as something holds it.
@@ -30,6 +32,19 @@ std::set<std::string> TableIdsIn(const std::vector<query::SourceFile>& sources) 
   return ids;
 }
 
+void CompileJob(const control::Context& context, const SharedCompilation& job,
+                const control::Callback<control::Request>& done) {
+  const auto compile = [job] {
+    absl::StatusOr<control::Request> request = CompileChangeRequest(job->change);
+    if (!request.ok()) job->named = TableIdsIn(job->change.sources);
+    return request;
+  };
+  const bool has_files = std::ranges::any_of(job->change.sources, [](const auto& source) {
+    return source.tables && !source.tables->empty();
+  });
+  has_files ? context.ComputeApart(job->lane, compile, done) : context.Compute(compile, done);
+}
+
 // One at a time, as a few bytes in the store can be many in memory.
 void ReadTablesAndCompile(const control::Context& context, const SharedCompilation& job,
                           const control::Callback<control::Request>& done) {
@@ -37,8 +52,7 @@ void ReadTablesAndCompile(const control::Context& context, const SharedCompilati
     return done(BadInput("a cluster's tables may take at most {} bytes in memory",
                          query::kMaxTableBytesInMemory));
   }
-  if (job->unread.empty())
-    return context.Compute([job] { return CompileChangeRequest(job->change); }, done);
+  if (job->unread.empty()) return CompileJob(context, job, done);
   store::TablePlaces next;
   next.insert(job->unread.extract(job->unread.begin()));
   const auto take = [&context, job, done](const absl::StatusOr<store::Tables>& read) {
@@ -55,14 +69,13 @@ void ReadTablesAndCompile(const control::Context& context, const SharedCompilati
 
 }  // namespace
 
-void CompileBody(const control::Context& context, control::LatestPlan& latest, std::string body,
+void CompileBody(const control::Context& context, control::LatestPlan& latest, const Call& call,
                  const control::Callback<control::Request>& done) {
   const auto job = std::make_shared<Compilation>();
-  auto compile = [job, body = std::move(body)]() -> absl::StatusOr<control::Request> {
+  job->lane = TableReadingLane(call.caller);
+  auto parse = [job, body = call.body]() -> absl::Status {
     NP_ASSIGN_OR_RETURN(job->change, ParseChangeRequest(body));
-    absl::StatusOr<control::Request> request = CompileChangeRequest(job->change);
-    if (!request.ok()) job->named = TableIdsIn(job->change.sources);
-    return request;
+    return absl::OkStatus();
   };
   const auto find_tables = [&context, job,
                             done](const absl::StatusOr<control::SharedSnapshot>& read) {
@@ -75,10 +88,13 @@ void CompileBody(const control::Context& context, control::LatestPlan& latest, s
                   [&](const auto& place) { return !job->named.contains(place.first); });
     ReadTablesAndCompile(context, job, done);
   };
-  context.Compute(std::move(compile),
-                  [&latest, job, find_tables, done](absl::StatusOr<control::Request> request) {
-                    job->named.empty() ? done(std::move(request)) : latest.Read(find_tables);
-                  });
+  const auto compiled = [&latest, job, find_tables,
+                         done](absl::StatusOr<control::Request> request) {
+    job->named.empty() ? done(std::move(request)) : latest.Read(find_tables);
+  };
+  context.Compute(std::move(parse), [&context, job, compiled](const absl::Status& parsed) {
+    parsed.ok() ? CompileJob(context, job, compiled) : compiled(parsed);
+  });
 }
 
 }  // namespace needlepoint::api

@@ -3,13 +3,14 @@
 
 #include <string>
 
+#include "api/http.h"
 #include "control/latest_plan.h"
 #include "control/request.h"
 
 namespace needlepoint::api {
 
 // Works off the role's thread, and reads the store only for tables that this planner lacks.
-void CompileBody(const control::Context& context, control::LatestPlan& latest, std::string body,
+void CompileBody(const control::Context& context, control::LatestPlan& latest, const Call& call,
                  const control::Callback<control::Request>& done);
 
 }  // namespace needlepoint::api

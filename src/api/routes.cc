@@ -9,6 +9,7 @@
 #include "api/event_stream.h"
 #include "api/firing.h"
 #include "api/history_routes.h"
+#include "api/lanes.h"
 #include "api/limits.h"
 #include "api/metrics.h"
 #include "api/request_compiler.h"
@@ -425,6 +426,8 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
     request.arrived = arrived;
     request.by = by;
     const auto token_labels = tokens_.Labels();
+    if (!token_labels && by.IsLimited())
+      return respond(Reply::Error(absl::UnavailableError("this planner cannot read the tokens")));
     for (allocate::Change& change : request.changes) change.token_labels = token_labels;
     request.dry_run = dry_run;
     request.client_left = left;
@@ -437,8 +440,7 @@ void Routes::Submit(const Call& call, bool dry_run, const Respond& respond) {
         OrFail<control::Answer>(respond, WithSamplingAdvice(node_, results_, request, reply));
     node_.Submit(std::move(request), std::move(done));
   };
-  CompileBody(node_.context(), node_.latest(), call.body,
-              OrFail<control::Request>(respond, submit));
+  CompileBody(node_.context(), node_.latest(), call, OrFail<control::Request>(respond, submit));
 }
 
 void Routes::Changes(const Call& call, const Respond& respond) { Submit(call, false, respond); }
@@ -480,43 +482,34 @@ void Routes::Alerts(const Call& call, const Respond& respond) {
       .first->second.Get(respond);
 }
 
-void Routes::ReadAlerts(const control::Caller& caller,
-                        control::Callback<delivery::OpenAlerts> done) {
-  delivery::ReadOpenAlerts(node_.context(), [=](absl::StatusOr<delivery::OpenAlerts> open) {
-    const auto is_hidden = [&](const auto& query) {
-      return !SeesLine(caller, R"("labels":)" + query.second.labels);
-    };
-    if (open.ok()) std::erase_if(*open, is_hidden);
-    done(std::move(open));
-  });
-}
-
 void Routes::ListAlerts(const control::Caller& caller, const Respond& respond) {
-  const auto answer = [this, respond, caller](delivery::OpenAlerts open) {
+  const auto answer = [this, respond, caller](std::vector<store::Entry> states) {
     const ResultBoard& results = ResultsFor(caller);
     std::map<std::string, ResultBoard::Digest> latest;
-    for (const auto& [query, alerts] : open) {
-      const auto seen = results.queries.find(query);
-      if (seen != results.queries.end()) latest[query] = seen->second.latest;
+    for (const store::Entry& state : states) {
+      const auto seen = results.queries.find(state.key.substr(state.key.rfind('/') + 1));
+      if (seen != results.queries.end()) latest[seen->first] = seen->second.latest;
     }
-    node_.context().Compute(
-        [config = node_.context().cluster.config, open = std::move(open),
-         latest = std::move(latest)] { return FiringReply(config, open, latest); },
-        respond);
+    const auto list = [config = node_.context().cluster.config, states = std::move(states),
+                       latest = std::move(latest)] {
+      const absl::StatusOr<delivery::OpenAlerts> open = delivery::DecodeStates(states);
+      return open.ok() ? FiringReply(config, *open, latest) : Reply::Error(open.status());
+    };
+    node_.context().ComputeApart(AlertListingLane(caller), list, respond);
   };
-  ReadAlerts(caller, OrFail<delivery::OpenAlerts>(respond, answer));
+  alert_reader_.Read(caller, OrFail<std::vector<store::Entry>>(respond, answer));
 }
 
 void Routes::Metrics(const Call& call, const Respond& respond) {
   const auto answer = [this, respond,
-                       caller = call.caller](const absl::StatusOr<delivery::OpenAlerts>& alerts) {
+                       caller = call.caller](const absl::StatusOr<AlertCounts>& alerts) {
     const control::Snapshot* snapshot = node_.latest().Cached().get();
     respond({.content_type = kMetricsType,
              .body = FormatMetrics(node_, ResultsFor(caller), HealthFor(caller, snapshot), snapshot,
                                    alerts.ok() ? &*alerts : nullptr, caller)});
   };
   if (!node_.leadership().StoreReachable()) return answer(absl::UnavailableError(""));
-  ReadAlerts(call.caller, answer);
+  alert_reader_.Count(call.caller, answer);
 }
 
 void Routes::ListTokens(const Call& /*call*/, const Respond& respond) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "api/access_control.h"
+#include "api/alert_reader.h"
 #include "api/board_feeder.h"
 #include "api/health.h"
 #include "api/output.h"
@@ -69,7 +70,6 @@ class Routes {
   // Valid until the next call.
   const ResultBoard& ResultsFor(const control::Caller& caller);
   Views ViewsFor(const control::Caller& caller, const control::Snapshot& snapshot);
-  void ReadAlerts(const control::Caller& caller, control::Callback<delivery::OpenAlerts> done);
   void ListAlerts(const control::Caller& caller, const Respond& respond);
   void ExplainQuery(const Call& call, const control::SharedSnapshot& snapshot,
                     const Respond& respond);
@@ -95,6 +95,7 @@ class Routes {
   ResultBoard limited_results_;
   control::TokenBook tokens_;
   std::map<std::pair<std::string, std::string>, SharedReply> alerts_;  // By the callers' label.
+  AlertReader alert_reader_{node_.context()};
   ReadQueue reads_;
   PastQuestions past_{node_};
   VictimKeeper victims_{node_, tokens_};

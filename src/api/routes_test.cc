@@ -2,6 +2,7 @@
 
 #include <ctime>
 
+#include "api/lanes.h"
 #include "api/limits.h"
 #include "base/hash.h"
 #include "planner/test_planners.h"
@@ -161,9 +162,10 @@ TEST_F(QueryReadersTest, TakeTurnsToExplain) {
 
 TEST_F(RoutesTest, AReaderOfAlertsGetsNoListFromBeforeItsRequest) {
   Commit(kFirst + 1, {{"192.0.2.7", 1'000}});
-  environment().next_work_takes = 3 * kLength;
+  environment().SetLaneTime(AlertListingLane({}), 3 * kLength);
   const std::string& first = Get("/v1/alerts");
   Commit(kFirst + 2, {{"192.0.2.7", 1'000}, {"192.0.2.8", 1'000}});
+  environment().SetLaneTime(AlertListingLane({}), 0);
   ASSERT_TRUE(first.empty());
   const std::string& second = Get("/v1/alerts");
   time_.RunFor(3 * kLength);

@@ -30,17 +30,6 @@ constexpr size_t kMaxBatchBytes = store::kMaxTxnBytes / 2;
 constexpr size_t kMaxPackedBytesOnLoop = 4'000;  // Of states; more are unpacked on another thread.
 constexpr size_t kMaxLoadedBytes = 100'000;  // Of states, before the alerter begins or in one job.
 
-// Leaves out those that are damaged.
-absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
-  OpenAlerts open;
-  for (const store::Entry& entry : entries) {
-    absl::StatusOr<QueryAlerts> alerts = control::UnpackRecord<QueryAlerts>(entry.value);
-    if (absl::IsDataLoss(alerts.status())) continue;
-    NP_ASSIGN_OR_RETURN(open[entry.key.substr(entry.key.rfind('/') + 1)], std::move(alerts));
-  }
-  return open;
-}
-
 // How many windows before this one a result would have come, if a replay had not skipped it as
 // empty; or 0.
 int64_t SkippedBefore(const Timeline& timeline, Period period, Window window) {
@@ -112,6 +101,16 @@ void ReadCatalogOf(store::Store& store, Window window,
 }
 
 }  // namespace
+
+absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries) {
+  OpenAlerts open;
+  for (const store::Entry& entry : entries) {
+    absl::StatusOr<QueryAlerts> alerts = control::UnpackRecord<QueryAlerts>(entry.value);
+    if (absl::IsDataLoss(alerts.status())) continue;
+    NP_ASSIGN_OR_RETURN(open[entry.key.substr(entry.key.rfind('/') + 1)], std::move(alerts));
+  }
+  return open;
+}
 
 void ReadOpenAlerts(const control::Context& context, control::Callback<OpenAlerts> done) {
   const auto decode = [&context, done = std::move(done)](absl::StatusOr<store::TxnResult> read) {

@@ -31,6 +31,8 @@ inline constexpr store::WindowMark kAlertsSkipped{"alerts/skipped"};
 
 using OpenAlerts = std::map<std::string, QueryAlerts>;  // By query.
 
+// Leaves out those that are damaged.
+absl::StatusOr<OpenAlerts> DecodeStates(const std::vector<store::Entry>& entries);
 void ReadOpenAlerts(const control::Context& context, control::Callback<OpenAlerts> done);
 
 class Alerter {

@@ -17,6 +17,7 @@
 #include "past/disk_queue.h"
 #include "past/judge.h"
 #include "past/sampler.h"
+#include "query/limits.h"
 #include "query/table_ref.h"
 #include "runtime/environment.h"
 #include "sampled/window_samples.h"
@@ -36,11 +37,11 @@ class Agent final : public switches::Recorder {
     Place place;
     int64_t samples_per_window = 0;  // Above 0.
     int workers = 1;
-    bool is_sampled = false;              // Its packets are samples already: see Describe.
-    std::function<void()> yield;          // Lowers the priority of the thread that calls it.
-    size_t most_table_bytes = 512 << 20;  // Unless one question's take more.
-    std::string address;                  // As in the plan.
-    bool may_recount = false;             // See Judge, for the next too.
+    bool is_sampled = false;      // Its packets are samples already: see Describe.
+    std::function<void()> yield;  // Lowers the priority of the thread that calls it.
+    size_t most_table_bytes = query::kMaxTableBytesOfSwitch;  // Unless one question's take more.
+    std::string address;                                      // As in the plan.
+    bool may_recount = false;                                 // See Judge, for the next too.
     bool time_leaps = false;
     Nanos turn = 250 * kMillisecond;  // Of one question, in real time.
   };

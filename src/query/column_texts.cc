@@ -12,7 +12,13 @@ void ColumnTexts::Encode(std::vector<uint32_t>& codes) {
     const std::string_view text = waiting_[i];
     cells[i] = {absl::HashOf(absl::string_view(text.data(), text.size())), text, &known_};
   }
+  auto repeat = repeats_.begin();
+  const auto repeat_before = [&](size_t cell) {
+    if (repeat != repeats_.end() && repeat->first == cell)
+      codes.resize(codes.size() + repeat++->second, uint32_t{codes.back()});
+  };
   for (size_t i = 0; i < cells.size(); ++i) {
+    repeat_before(i);
     if (i + kCellsFetchedAhead < cells.size()) entries_.prefetch(cells[i + kCellsFetchedAhead]);
     const auto add = [&](const auto& make) {
       make(Entry{cells[i].hash, static_cast<uint32_t>(size())});
@@ -20,6 +26,8 @@ void ColumnTexts::Encode(std::vector<uint32_t>& codes) {
     };
     codes.push_back(cells[i].text.empty() ? 0 : entries_.lazy_emplace(cells[i], add)->code);
   }
+  repeat_before(cells.size());
+  repeats_.clear();
   waiting_.bytes.clear();
   waiting_.places.clear();
 }

@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -15,6 +16,9 @@ class ColumnTexts {
  public:
   // Only copies the cell, so that columns can then be encoded side by side.
   void Add(uint32_t line, std::string_view cell) { waiting_.Add(line, cell); }
+
+  // The last cell once more, at no cost for its length.
+  void AddAgain() { ++repeats_[waiting_.places.size()]; }
 
   // Appends the code of each cell that was added since the last call.
   void Encode(std::vector<uint32_t>& codes);
@@ -65,6 +69,7 @@ class ColumnTexts {
   };
 
   Texts waiting_;
+  std::map<size_t, uint32_t> repeats_;  // By how many of the waiting cells come before them.
   Texts known_ = {.places = {Texts::Place()}};
   absl::flat_hash_set<Entry, ByText, ByText> entries_;
 };

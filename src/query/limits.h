@@ -31,6 +31,9 @@ inline constexpr size_t kMaxTableRows = 2'000'000;
 inline constexpr size_t kMaxTableBytes = 96 << 20;         // All CSV files together.
 inline constexpr size_t kMaxStoredTableBytes = 128 << 20;  // Of a cluster, compressed.
 inline constexpr size_t kMaxTableBytesInMemory = 1 << 30;  // Each planner and stream node has all.
+// A request that brings a cluster's tables again holds each twice for a moment.
+inline constexpr size_t kMaxTableBytesInProcess = 2 * kMaxTableBytesInMemory;
+inline constexpr size_t kMaxTableBytesOfSwitch = 256 << 20;  // For questions about the past.
 
 // Templates and constants multiply their text, so what they expand to is limited too. A term is an
 // operator, a value, a column of a step, or kBytesPerTerm of text.
@@ -47,7 +50,13 @@ inline absl::Status CheckSourceSize(const std::string& path, size_t bytes) {
   return BadInput("{}: query files may have at most {} bytes in all", path, kMaxSourceBytes);
 }
 
-// The same for tables.
+// The same for tables, in memory and as files.
+inline absl::Status CheckTableMemory(const std::string& path, size_t bytes) {
+  if (bytes <= kMaxTableBytesInMemory) return absl::OkStatus();
+  return BadInput("{}: tables may take at most {} bytes of memory in all", path,
+                  kMaxTableBytesInMemory);
+}
+
 inline absl::Status CheckTableSize(const std::string& path, size_t bytes) {
   if (bytes <= kMaxTableBytes) return absl::OkStatus();
   return BadInput("{}: tables may have at most {} bytes in all", path, kMaxTableBytes);

@@ -18,6 +18,7 @@
 #include "query/result.h"
 #include "query/table_header.h"
 #include "query/table_ranges.h"
+#include "query/table_room.h"
 #include "query/unmarked_ranges.h"
 
 namespace needlepoint::query {
@@ -27,6 +28,8 @@ constexpr double kExactInDouble = 1e15;
 constexpr size_t kRowsWorthAThread = 20'000;
 constexpr size_t kMostColumnThreads = 4;
 constexpr size_t kRowsEncodedAtOnce = 1 << 16;
+constexpr size_t kLongestPrefixText = 49;
+constexpr size_t kCellsEncodedAtOnce = 1 << 19;
 
 size_t ThreadsForRows(size_t rows) {
   return std::min(1 + rows / kRowsWorthAThread, kMostColumnThreads);
@@ -97,14 +100,17 @@ class ColumnReader {
 
   bool HasLengths() const { return texts_.AnyHas('/'); }
 
-  // Returns the bytes of the row's cell.
-  size_t Add(uint32_t line, std::span<const std::string> cells) {
-    const std::string_view text = position_ < cells.size() ? cells[position_] : std::string_view();
-    texts_.Add(line, text);
-    return text.size();
+  std::string_view CellIn(std::span<const std::string> cells) const {
+    return position_ < cells.size() ? cells[position_] : std::string_view();
   }
 
+  void Add(uint32_t line, std::string_view cell) { texts_.Add(line, cell); }
+  void AddAgain() { texts_.AddAgain(); }
+  void Reserve(size_t rows) { column_.codes.reserve(rows); }
   void Encode() { texts_.Encode(column_.codes); }
+
+  // Of what is encoded, and without texts.
+  size_t BytesOfValues() const { return texts_.size() * sizeof(Value); }
 
   // `note` gets what the user should know of the column's type, if anything.
   absl::StatusOr<TableColumn> Finish(const std::string& path, bool is_key, std::string& note) && {
@@ -223,8 +229,12 @@ absl::Status SortRows(const std::string& path, const std::vector<uint32_t>& line
                     lines[same[1]], lines[same[0]], fmt::join(key, ", "));
   }
   const auto reorder = [&](size_t i, size_t /*thread*/) {
-    const std::vector<uint32_t> codes = std::exchange(columns[i].codes, rows);
-    for (uint32_t& row : columns[i].codes) row = codes[row];
+    // In place, or the whole table would move into the memory of these threads.
+    const std::vector<uint32_t> codes = columns[i].codes;
+    columns[i].codes.resize(rows.size());
+    std::ranges::transform(rows, columns[i].codes.begin(),
+                           [&](uint32_t row) { return codes[row]; });
+    if (columns[i].codes.capacity() > rows.size() * 9 / 8) columns[i].codes.shrink_to_fit();
     return absl::OkStatus();
   };
   return ParallelFor(columns.size(), ThreadsForRows(rows.size()), reorder);
@@ -271,12 +281,29 @@ absl::Status CheckAlignment(const std::string& path, uint32_t line,
   return absl::OkStatus();
 }
 
+// Takes the room for a table with so many rows, before their memory is used.
+absl::Status TakeRoom(const std::string& path, const std::vector<ColumnReader>& readers,
+                      size_t rows, size_t bytes_of_others, TableRoom& room) {
+  size_t bytes = 0;
+  for (const ColumnReader& reader : readers)
+    bytes += rows * sizeof(uint32_t) + reader.BytesOfValues();
+  NP_RETURN_IF_ERROR(CheckTableMemory(path, bytes_of_others + bytes));
+  if (room.Take(bytes)) return absl::OkStatus();
+  return absl::UnavailableError(
+      fmt::format("{}: other requests' tables take the memory for this one; try again", path));
+}
+
 // Gives each row's line.
-absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::string_view text,
-                                               const CsvHeader& header,
-                                               const std::vector<std::string>& keys,
-                                               std::vector<ColumnReader>& readers) {
+absl::StatusOr<std::vector<uint32_t>> ReadRows(
+    const std::string& path, std::string_view text, const CsvHeader& header,
+    const std::vector<std::string>& keys, std::vector<ColumnReader>& readers,
+    const std::function<absl::Status(size_t)>& take_room) {
   std::vector<uint32_t> lines;
+  const size_t likely_rows = std::min<size_t>(std::ranges::count(text, '\n') + 1, kMaxTableRows);
+  if (take_room(likely_rows).ok()) {
+    for (ColumnReader& reader : readers) reader.Reserve(likely_rows);
+  }
+  const size_t rows_at_once = std::min(kRowsEncodedAtOnce, kCellsEncodedAtOnce / readers.size());
   uint32_t first_short = 0;
   const bool may_split_numbers = header.dialect.separator == ',' && text.find(",000") != text.npos;
   const auto encode_all = [&] {
@@ -284,18 +311,23 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
       readers[i].Encode();
       return absl::OkStatus();
     };
-    ParallelFor(readers.size(), ThreadsForRows(lines.size()), encode).IgnoreError();
+    NP_RETURN_IF_ERROR(ParallelFor(readers.size(), ThreadsForRows(lines.size()), encode));
+    return take_room(lines.size());
   };
   const auto add_row = [&](uint32_t line, std::span<const std::string> cells) {
     if (line == header.line) return absl::OkStatus();
-    if (lines.size() % kRowsEncodedAtOnce == 0) encode_all();
+    if (lines.size() % rows_at_once == 0) NP_RETURN_IF_ERROR(encode_all());
     if (lines.size() == kMaxTableRows) {
       return BadInput("{}:{}: a table may have at most {} rows", path, line, kMaxTableRows);
     }
+    const bool is_of_same_range = !lines.empty() && lines.back() == line;
     lines.push_back(line);
     if (first_short == 0 && cells.size() < header.headed) first_short = line;
     for (size_t i = 0; i < readers.size(); ++i) {
-      const size_t bytes = readers[i].Add(line, cells);
+      const std::string_view cell = readers[i].CellIn(cells);
+      const size_t bytes = cell.size();
+      const bool is_repeat = is_of_same_range && (i >= keys.size() || bytes > kLongestPrefixText);
+      is_repeat ? readers[i].AddAgain() : readers[i].Add(line, cell);
       if (bytes > kMaxTextBytes) {
         return BadInput("{}:{}: a cell may have at most {} bytes", path, line, kMaxTextBytes);
       }
@@ -317,7 +349,7 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(const std::string& path, std::str
                     path, first_short);
   }
   NP_RETURN_IF_ERROR(std::move(unmarked).Check(path));
-  encode_all();
+  NP_RETURN_IF_ERROR(encode_all());
   return lines;
 }
 
@@ -346,15 +378,20 @@ std::vector<FinishedColumn> FinishColumns(const std::string& path, size_t key_co
 }  // namespace
 
 absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view text,
-                                       const std::vector<std::string>& keys) {
+                                       const std::vector<std::string>& keys,
+                                       size_t bytes_of_others) {
   NP_ASSIGN_OR_RETURN(CsvHeader header, FindHeader(path, text, keys));
   std::vector<ColumnReader> readers = ReadersFor(header.names, keys);
-  auto read = ReadRows(path, text, header, keys, readers);
+  TableRoom room;
+  const auto take_room = [&](size_t rows) {
+    return TakeRoom(path, readers, rows, bytes_of_others, room);
+  };
+  auto read = ReadRows(path, text, header, keys, readers, take_room);
   // Spreadsheets quote cells between tabs too, but most other programs write them as they are.
   if (IsQuotingFault(read.status()) && header.dialect.separator == '\t' && !header.has_quotes) {
     header.dialect.has_quoting = false;
     readers = ReadersFor(header.names, keys);
-    read = ReadRows(path, text, header, keys, readers);
+    read = ReadRows(path, text, header, keys, readers, take_room);
   }
   NP_ASSIGN_OR_RETURN(const auto lines, std::move(read));
 
@@ -384,6 +421,7 @@ absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view
   }
   NP_RETURN_IF_ERROR(SortRows(path, lines, keys.size(), columns));
   parsed.table = Table::Make(std::move(columns), keys.size());
+  NP_RETURN_IF_ERROR(CheckTableMemory(path, bytes_of_others + parsed.table->BytesInMemory()));
   return parsed;
 }
 

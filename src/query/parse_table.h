@@ -17,7 +17,9 @@ struct ParsedTable {
 };
 
 // `text` is UTF-8, and `keys` are different names of its columns.
+// `bytes_of_others` is the memory of the tables that come with it.
 absl::StatusOr<ParsedTable> ParseTable(const std::string& path, std::string_view text,
-                                       const std::vector<std::string>& keys);
+                                       const std::vector<std::string>& keys,
+                                       size_t bytes_of_others = 0);
 
 }  // namespace needlepoint::query

@@ -90,6 +90,7 @@ Table::Table(std::vector<TableColumn> columns, uint32_t key_count, std::string i
       Include(column.codes[row], blocks[row / kBlockRows]);
     }
   }
+  room_.Take(bytes_in_memory_);  // Only one that is read from a file can be refused.
 }
 
 void Table::IndexPrefixes() {

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "packet/value.h"
 #include "query/table_ref.h"
+#include "query/table_room.h"
 
 namespace needlepoint::query {
 
@@ -87,6 +88,7 @@ class Table {
   std::vector<uint32_t> parents_;
   std::array<uint8_t, 2> longest_ = {};
   size_t bytes_in_memory_ = packed_.size();
+  TableRoom room_;
   std::vector<std::vector<Extent>> blocks_;  // By column, for each whole block of rows.
 };
 

@@ -58,12 +58,8 @@ absl::StatusOr<ParsedTable> TableReader::Read(const syntax::Constant& declaratio
   if (is_new) {
     bytes_ += text.size();
     NP_RETURN_IF_ERROR(CheckTableSize(path, bytes_));
-    NP_ASSIGN_OR_RETURN(parsed->second, ParseTable(path, text, keys));
+    NP_ASSIGN_OR_RETURN(parsed->second, ParseTable(path, text, keys, memory_));
     memory_ += parsed->second.table->BytesInMemory();
-    if (memory_ > kMaxTableBytesInMemory) {
-      return BadInput("{}: tables may take at most {} bytes of memory in all", path,
-                      kMaxTableBytesInMemory);
-    }
   }
   return parsed->second;
 }

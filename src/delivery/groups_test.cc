@@ -66,6 +66,21 @@ TEST_F(GroupsTest, SamplesClearAGroupOrKeepItOpenByTheirEstimate) {
   }
 }
 
+TEST_F(GroupsTest, WindowsThatAwaitCountersEndNoAlert) {
+  for (const std::vector<std::string>& doubted : {std::vector<std::string>(), {"192.0.2.0/24"}}) {
+    const auto awaiting = [&](int64_t windows) {
+      query::Result result = Next({}, doubted);
+      for (query::Affected& entry : result.affected) entry.reason = query::Reason::kSampled;
+      result.sampled = {.awaited_windows = windows};
+      return Take(result);
+    };
+    EXPECT_THAT(Take(Next({{"192.0.2.1", 10}})), testing::StartsWith("start"));
+    for (int64_t windows = 1; windows <= 5; ++windows) EXPECT_EQ(awaiting(windows), "");
+    EXPECT_EQ(awaiting(5), "");
+    EXPECT_THAT(awaiting(5), testing::StartsWith(doubted.empty() ? "cleared" : "no_longer_seen"));
+  }
+}
+
 TEST_F(GroupsTest, ACarpetsAlertHasThePrefixesOfAllItsVictimsSoFar) {
   label_ = "";
   const auto carpet = [this](uint32_t first_net, uint32_t nets) {

@@ -14,6 +14,8 @@
 namespace needlepoint::fetch {
 namespace {
 
+const program::Region kRoomy{.cells = 256, .spill_quota = 10'000};
+
 // Two exact switches, and two that say that they sample 1 in 100. All count by destination.
 class SampledRunTest : public testing::Test {
  protected:
@@ -29,11 +31,11 @@ class SampledRunTest : public testing::Test {
     topology_.sites = {"site"};
   }
 
-  void Install(int64_t threshold) {
+  void Install(int64_t threshold, const std::string& more = "", program::Region region = kRoomy) {
     threshold_ = threshold;
     auto query = std::make_shared<bounds::SplitQuery>(bounds::SplitAtReduces(fmt::format(
-        "packets | reduce n = count(), bytes = sum(frame.len) by ip.dst | filter n > {}",
-        threshold)));
+        "packets | reduce n = count(), bytes = sum(frame.len) by ip.dst | filter n > {}{}",
+        threshold, more)));
     query->leaves[0].view = query->leaves[0].tap = 1;
     query->leaves[0].threshold = {0, threshold};
     auto program = std::make_shared<program::Program>(
@@ -41,7 +43,7 @@ class SampledRunTest : public testing::Test {
                          .tables = {{.match = {{}},
                                      .keys = {{Field::kIpDst}},
                                      .measures = {{}, {query::Fold::kSum, {Field::kFrameLen}}},
-                                     .regions = {{.cells = 256, .spill_quota = 10'000}}}},
+                                     .regions = {std::move(region)}}},
                          .views = {{.id = 1, .tap = 1, .regions = {0}}}});
     ASSERT_EQ(program::Place(*program, {}), absl::OkStatus());
     setup_.layouts = {{program, query}};
@@ -159,6 +161,37 @@ TEST_F(SampledRunTest, AKeyNearItsThresholdIsEstimatedAndIsNoRow) {
     EXPECT_EQ(result.suspects.value_or(result.rows).size(), 1);
     EXPECT_EQ(result.sampled.value().estimate.size(), 2);
   }
+}
+
+TEST_F(SampledRunTest, AKeyThatOnlyUnseenPacketsCouldRefuteIsASuspect) {
+  Install(20'000, " and n < 20_500");
+  for (const bool is_partial : {false, true}) {
+    told_.partial = is_partial;
+    const query::Result result = Answer({{.exact = 10'001}, {.exact = 100}});
+    EXPECT_TRUE(result.rows.empty());
+    EXPECT_EQ(result.suspects.value_or(result.rows).size(), 1);
+    EXPECT_TRUE(result.suspects_over_threshold);
+  }
+}
+
+TEST_F(SampledRunTest, ADoubtThatSamplesLeaveShowsBesideAMissingSwitch) {
+  Install(20'000);
+  silent_ = 0;
+  EXPECT_FALSE(Answer({{0, 1'000}}).suspects_cut_short);
+  EXPECT_TRUE(Answer({{0, 11'000}}).suspects_cut_short);
+}
+
+TEST_F(SampledRunTest, KeysThatAnExactSwitchCannotNameAreNotBlamedOnSampling) {
+  Install(20'000, "", {.cells = 2});
+  const query::Result result = Answer(std::vector<Host>(12, {.exact = 11'000}));
+  EXPECT_GT(std::ranges::count(result.affected, query::Reason::kOverflow, &query::Affected::reason), 0);
+}
+
+TEST_F(SampledRunTest, AResultSaysHowManyWindowsAwaitCounters) {
+  Install(20'000);
+  EXPECT_EQ(Answer({{}}).sampled.value().awaited_windows, std::nullopt);
+  told_.awaited = 7;
+  EXPECT_EQ(Answer({{}}).sampled.value().awaited_windows, 7);
 }
 
 TEST_F(SampledRunTest, BoundsAreLittleWiderThanSamplingRequires) {

@@ -35,6 +35,7 @@ Span& Span::operator+=(const Span& later) {
   refused += later.refused;
   sampled += later.sampled;
   unclear += later.unclear;
+  hairpins += later.hairpins;
   elsewhere += later.elsewhere;
   one_in = std::max(one_in, later.one_in);
   return *this;

@@ -28,6 +28,7 @@ struct Span {
   int64_t unclear = 0;    // Of `sampled`: what may have been taken as it left.
   int64_t elsewhere = 0;  // Samples that were lost, or that stand under another port.
   int64_t one_in = 1;
+  int64_t hairpins = 0;  // Of `unclear`: what came and left by one port.
 };
 
 // Finds too few samples, in one span or spread over several.

@@ -204,5 +204,16 @@ TEST(Lag, DoubtsFewSamplesOfARouterThatKeepsUp) {
   }
 }
 
+// As pmacct does in tests/sflow_test.py, whose traffic pauses around each boundary.
+TEST(Lag, DoubtsFewSamplesOfARouterThatSendsInBatches) {
+  const Course paused = [](int64_t time) { return (time + 9'100) % 3'000 < 200 ? 0 : 0.5; };
+  for (int seed = 0; seed < kSeeds; ++seed) {
+    const Course batches = [=](int64_t time) { return (time + 5 * seed) % 64 == 0 ? 1'000 : 0; };
+    const Outcome outcome = LagTrial({.samples = paused, .capacity = batches}, seed).Run();
+    EXPECT_FALSE(outcome.partial);
+    EXPECT_LT(static_cast<double>(outcome.in_doubt) / std::sqrt(outcome.taken), 3.6) << seed;
+  }
+}
+
 }  // namespace
 }  // namespace needlepoint::sampled

@@ -21,6 +21,11 @@ bool Has(const std::vector<uint32_t>& ports, uint32_t port) {
   return std::ranges::find(ports, port) != ports.end();
 }
 
+// Whether its packets are so few that they could have had no sample.
+bool IsTrickle(const Span& span) {
+  return !Span{.counted = span.counted, .one_in = span.one_in}.FallsShort();
+}
+
 // None if the counters were reset, or may have wrapped around.
 std::optional<int64_t> PacketsBetween(const std::array<uint32_t, 3>& before,
                                       const std::array<uint32_t, 3>& after) {
@@ -62,53 +67,56 @@ PortChecks::Port* PortChecks::Find(Nanos now, uint32_t index, Accounts& accounts
   return &port;
 }
 
-Direction PortChecks::DirectionOf(Nanos now, const FlowSample& sample, const Port& source) const {
-  const Direction direction = sample.DirectionIn(source.bundle);
-  if (direction != Direction::kUnclear) return direction;
-  // The packet had its chance where it came in.
+// Whether its packet has had its chance of a sample where it came in.
+bool PortChecks::EnteredElsewhere(Nanos now, const FlowSample& sample, const Port& source) const {
+  if (sample.input == sample.source_index || sample.input == source.bundle) return false;
   const auto input = ports_.find(sample.input);
-  const bool is_second = input != ports_.end() && &input->second != &source &&
-                         sample.input != source.bundle && IsRecent(input->second.entered_at, now);
-  return is_second ? Direction::kEgress : direction;
+  return input != ports_.end() && IsRecent(input->second.entered_at, now);
 }
 
 std::optional<double> PortChecks::AddSample(Nanos now, const FlowSample& sample,
                                             Accounts& accounts) {
   Port* found = Find(now, sample.CountedAt(), accounts);
   Port& port = found != nullptr ? *found : spare_ = {};
-  const Direction direction = DirectionOf(now, sample, port);
-  if (direction == Direction::kEgress) {
-    port.left_at = now;
+  const Direction direction = sample.DirectionIn(port.bundle);
+  const bool is_second = direction == Direction::kUnclear && EnteredElsewhere(now, sample, port);
+  // Until a port's counters come, it may be one more member of the input's bundle.
+  if (direction == Direction::kEgress ||
+      (is_second && (port.polled_at || !ports_.at(sample.input).is_virtual))) {
+    NoteEgress(now, now, port, accounts);
     return std::nullopt;
   }
   const bool is_clear = direction == Direction::kIngress;
   const bool is_core =
       Has(accounts.core_ports, sample.input) || Has(accounts.core_ports, sample.CountedAt());
   port.sampled_at = now;
-  port.open.sampled += sample.one_in;
-  port.open.unclear += is_clear ? 0 : sample.one_in;
-  port.open.one_in = std::max<int64_t>(port.open.one_in, port.one_in = sample.one_in);
+  port.one_in = sample.one_in;
+  port.open += {.sampled = sample.one_in, .unclear = is_clear ? 0 : sample.one_in, .one_in = sample.one_in};
+  if (!is_clear && sample.input == sample.output) port.open.hairpins += sample.one_in;
   if (is_clear && sample.IsOfPort()) port.entered_at = now;
-  double share = port.share;
+  double share = is_second ? 0 : port.share;
   if (!is_clear && !is_core) share = std::min(share, ShareOfUnclear(now, sample, port, accounts));
-  // A bundle's counters count its members' packets, and a subinterface's some of its port's.
-  const bool is_of_bundle = is_clear && sample.input == port.bundle;
-  if (const auto input = sample.input == sample.CountedAt() ? ports_.end()
-                                                            : ports_.find(sample.input);
-      input != ports_.end()) {
-    input->second.open.elsewhere += sample.one_in;
-    input->second.open.one_in = std::max<int64_t>(input->second.open.one_in, sample.one_in);
-    if (is_of_bundle) input->second.entered_at = now;
-  }
+  if (sample.input != sample.CountedAt())
+    CreditInput(now, sample, is_clear && port.bundle != 0 && sample.input == port.bundle, accounts);
   return is_core ? std::nullopt : std::optional(share);
+}
+
+// A bundle's counters count its members' packets, and a subinterface's some of its port's.
+void PortChecks::CreditInput(Nanos now, const FlowSample& sample, bool is_bundle,
+                             Accounts& accounts) {
+  if (!is_bundle && !ports_.contains(sample.input)) return;
+  Port* input = Find(now, sample.input, accounts);
+  if (input == nullptr) return;
+  input->open += {.elsewhere = sample.one_in, .one_in = sample.one_in};
+  input->is_virtual |= is_bundle;
+  if (is_bundle) input->entered_at = now;
 }
 
 double PortChecks::ShareOfUnclear(Nanos now, const FlowSample& sample, Port& port,
                                   Accounts& accounts) {
-  port.unclear_at = now;
-  if (IsRecent(port.left_at, now)) NoteBothDirections(now, now, accounts);
+  port.unclear_at = unclear_at_ = now;
   if (trusts_unclear_) return 1;
-  if (IsRecent(doubled_at_, now) || (!has_counters_ && now - began_ > kUsualCounterPeriod)) {
+  if (IsRecent(left_at_, now) || (!has_counters_ && now - began_ > kUsualCounterPeriod)) {
     accounts.reports.Add(now, "unclear", [name = accounts.name, at = sample.source_index](int64_t) {
       return fmt::format(
           "Samples from port {} of switch {} may be of packets that leave there, so only half of "
@@ -119,15 +127,17 @@ double PortChecks::ShareOfUnclear(Nanos now, const FlowSample& sample, Port& por
   return sample.output == kSeveralPorts ? 0 : kShareOfTwoDirections;
 }
 
-void PortChecks::NoteBothDirections(Nanos now, Nanos since, Accounts& accounts) {
-  doubled_at_ = now;
-  needs_unclear_ = false;
-  if (std::exchange(trusts_unclear_, false)) accounts.open.NoteExcess(since, now);
+void PortChecks::NoteEgress(Nanos now, Nanos since, Port& port, Accounts& accounts) {
+  port.left_at = left_at_ = now;
+  has_agreed_ = false;
+  if (std::exchange(trusts_unclear_, false) && IsRecent(unclear_at_, now)) accounts.open.NoteExcess(since, now);
 }
 
 void PortChecks::AddMember(Nanos now, const BundleMember& member, Accounts& accounts) {
   if (member.bundle == member.port) return;
-  if (Port* port = Find(now, member.port, accounts)) port->bundle = member.bundle;
+  Port* port = Find(now, member.port, accounts);
+  if (port != nullptr && std::exchange(port->bundle, member.bundle) != member.bundle)
+    port->unclear_at.reset();
 }
 
 // A port that has no samples of its own may have had them as a part of another.
@@ -164,7 +174,7 @@ void PortChecks::AddCounters(Nanos now, uint32_t sub_agent, const PortCounters& 
   Port* port = Find(now, counters.port, accounts);
   if (port == nullptr) return;
   has_counters_ = true;
-  port->is_virtual = counters.IsVirtual();
+  port->is_virtual |= counters.IsVirtual();
   port->sub_agent = sub_agent;
   if (const std::optional<Nanos> before = std::exchange(port->polled_at, now)) {
     const Nanos gap = std::max(now - *before, kSecond);
@@ -179,8 +189,9 @@ void PortChecks::AddCounters(Nanos now, uint32_t sub_agent, const PortCounters& 
   port->missed = port->trickled = 0;
   // Without any sample, the router counts as missing anyway.
   if (IsJudged(*port) && accounts.sparsest > 0) {
-    CheckShortfall(now, counters.port, *span, *port, accounts);
     CheckExcess(now, counters.port, *span, *port, accounts);
+    if (IsRecent(port->left_at, now)) span->sampled -= span->hairpins / 2;
+    CheckShortfall(now, counters.port, *span, *port, accounts);
   }
   if (!port->excesses.IsInDoubt()) port->checked_until = now;
   port->agreed_from = port->missed == 0 && port->trickled == 0 ? span->from : 0;
@@ -206,7 +217,7 @@ void PortChecks::CheckShortfall(Nanos now, uint32_t index, const Span& span, Por
     });
   }
   // As on a port for management. That little is no reason to call the router missing.
-  if (!Span{.counted = span.counted, .one_in = span.one_in}.FallsShort()) {
+  if (IsTrickle(span)) {
     port.trickled = span.counted;
     return accounts.open.NoteLoss(span.from, now, port.trickled);
   }
@@ -224,12 +235,10 @@ void PortChecks::CheckExcess(Nanos now, uint32_t index, const Span& span, Port& 
   const std::optional<Span> found = port.excesses.Add(span);
   const double share = std::exchange(port.share, 1);
   if (!found) {
-    Span clear = span;
-    clear.sampled -= span.unclear;
-    needs_unclear_ |= span.unclear > 0 && !span.IsExceededBy(span.sampled) && clear.FallsShort();
+    has_agreed_ |= span.sampled > 0 && !span.IsExceededBy(span.sampled) && !IsTrickle(span);
     return;
   }
-  if (found->unclear > 0) NoteBothDirections(now, port.excesses.since(), accounts);
+  if (found->unclear > 0) NoteEgress(now, port.excesses.since(), port, accounts);
   if (!found->IsExceededBy(found->sampled - found->unclear)) return;
   port.share = std::min(kShareOfTwoDirections,
                         static_cast<double>(span.counted) / static_cast<double>(span.sampled));
@@ -304,7 +313,9 @@ void PortChecks::Describe(Window window, const std::function<Nanos(uint32_t)>& l
       samples.missed += port.missed;
       samples.lost += port.trickled;
     }
-    has_checked_unclear &= !port.unclear_at || (port.period > 0 && !port.excesses.IsInDoubt());
+    has_checked_unclear &= !port.unclear_at || port.checked_until == port.polled_at;
+    // Samples from egress could make up for any that are missing.
+    coverage.lacks_counters |= IsRecent(port.unclear_at, end) && IsRecent(left_at_, end);
     coverage.has_counters = true;
     coverage.from = std::max(coverage.from, port.reading ? port.checked_from : kNever);
     coverage.until = std::min(coverage.until, port.checked_until);
@@ -312,10 +323,10 @@ void PortChecks::Describe(Window window, const std::function<Nanos(uint32_t)>& l
   // Ports that it has not shown yet may have had packets.
   if (end + kLongestSampleDelay < began_ + first_round)
     coverage.until = std::min(coverage.until, began_);
-  trusts_unclear_ |= needs_unclear_ && has_checked_unclear && !IsRecent(doubled_at_, end);
+  trusts_unclear_ |= has_agreed_ && has_checked_unclear && !IsRecent(left_at_, end);
   absl::erase_if(ports_, [=](const auto& entry) {
     const Port& port = entry.second;
-    return !port.polled_at && !IsRecent(std::max(port.sampled_at, port.left_at), start);
+    return !port.polled_at && !IsRecent(std::max({port.sampled_at, port.entered_at, port.left_at}), start);
   });
 }
 

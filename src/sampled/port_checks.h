@@ -32,7 +32,7 @@ struct Accounts {
 // How far counters have got. Several agents' add up in one.
 struct Coverage {
   bool has_counters = false;
-  bool lacks_counters = false;  // Some port has samples and no counters.
+  bool lacks_counters = false;  // Some port has samples that no counters can confirm.
   // All ports' counters have been compared with their samples between these.
   Nanos from = 0;
   Nanos until = kNever;
@@ -100,13 +100,14 @@ class PortChecks {
   };
 
   Port* Find(Nanos now, uint32_t index, Accounts& accounts);
-  Direction DirectionOf(Nanos now, const FlowSample& sample, const Port& source) const;
+  bool EnteredElsewhere(Nanos now, const FlowSample& sample, const Port& source) const;
+  void CreditInput(Nanos now, const FlowSample& sample, bool is_bundle, Accounts& accounts);
   double ShareOfUnclear(Nanos now, const FlowSample& sample, Port& port, Accounts& accounts);
   bool IsJudged(const Port& port) const;
   std::optional<Span> Close(Nanos now, const PortCounters& counters, Port& port) const;
   void CheckShortfall(Nanos now, uint32_t index, const Span& span, Port& port, Accounts& accounts);
   void CheckExcess(Nanos now, uint32_t index, const Span& span, Port& port, Accounts& accounts);
-  void NoteBothDirections(Nanos now, Nanos since, Accounts& accounts);
+  void NoteEgress(Nanos now, Nanos since, Port& port, Accounts& accounts);
 
   Prefix agent_;
   Nanos began_;
@@ -115,10 +116,12 @@ class PortChecks {
   uint64_t lost_ = 0;
   bool has_too_many_ = false;
   bool has_counters_ = false;
-  // Unclear samples count in full once counters have needed them, and none has had too many.
-  bool needs_unclear_ = false;
+  // Unclear samples count in full once a busy port's counters have agreed, unless there is any sign
+  // that the agent samples at egress.
+  bool has_agreed_ = false;
   bool trusts_unclear_ = false;
-  std::optional<Nanos> doubled_at_;
+  std::optional<Nanos> left_at_;  // The latest of any port, like the next.
+  std::optional<Nanos> unclear_at_;
 };
 
 }  // namespace needlepoint::sampled

@@ -3,6 +3,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "packet/frame_parser.h"
+#include "packet/frame_writer.h"
+#include "packet/make_packet.h"
 #include "sampled/test_sflow.h"
 
 namespace needlepoint::sampled {
@@ -48,6 +51,47 @@ TEST(SflowDatagram, DoesNotTakeADiscardOrSeveralPortsForAPort) {
     ASSERT_EQ(ParseSflow(Datagram(0, 0, 0, {FlowEntry(sent, "frame")}), datagram),
               absl::OkStatus());
     EXPECT_EQ(datagram.samples[0].output, read);
+  }
+}
+
+TEST(SflowDatagram, TellsADirectionOnlyWhereItsPortsDo) {
+  using enum Direction;
+  constexpr uint32_t kBundle = 50;
+  for (const auto& [input, output, direction] :
+       {std::tuple(1U, 2U, kIngress), {1, kSeveralPorts, kIngress}, {kBundle, 2, kIngress},
+        {3, kNoSinglePort, kIngress}, {kNoSinglePort, 0, kIngress}, {2, 1, kEgress},
+        {kNoSinglePort, 1, kEgress}, {0, 1, kEgress}, {2, kBundle, kEgress}, {1, 1, kUnclear},
+        {kBundle, kBundle, kUnclear}, {2, 3, kUnclear}, {2, kSeveralPorts, kUnclear}}) {
+    const FlowSample sample{.source_index = 1, .input = input, .output = output};
+    EXPECT_EQ(sample.DirectionIn(kBundle), direction) << input << " to " << output;
+  }
+}
+
+TEST(SflowDatagram, GivesAFrameBackWhatItsAgentHasStripped) {
+  const std::string whole = WriteFrame(MakeTcp({Prefix::V4(1), Prefix::V4(2)}, 0x02), "ab");
+  struct Case {
+    uint32_t protocol;
+    uint32_t outer;  // Stripped, like the next two.
+    uint32_t tag;
+    uint32_t checksum;
+  };
+  for (const auto [protocol, outer, tag, checksum] :
+       {Case{1, 0, 0, 0}, {1, 0, 0, 4}, {1, 0, 4, 4}, {11, 14, 0, 0}, {11, 14, 0, 4}, {11, 14, 4, 4}}) {
+    std::string header = whole.substr(outer);
+    const size_t length = whole.size() + tag + checksum;
+    header = Words({protocol, length, outer + tag + checksum, header.size()}) + header;
+    const std::string bytes = Datagram(
+        0, 1, 1,
+        {Entry(1, Words({1, 1, 8, 0, 0, 1, 2, 2}) + Entry(1, header) +
+                      Entry(1001, Words({809, 0, 809, 0})))});
+    SflowDatagram datagram;
+    ASSERT_EQ(ParseSflow(bytes, datagram), absl::OkStatus());
+    Packet packet;
+    ParseFrame(FrameOf(datagram.samples.at(0), bytes), packet);
+    datagram.samples[0].stripped.Restore(packet);
+    EXPECT_EQ(packet.Bits(Field::kFrameLen), whole.size() + tag) << protocol << ", " << length;
+    EXPECT_EQ(packet.Has(Field::kVlanId) ? packet.Bits(Field::kVlanId) : 0, tag > 0 ? 809 : 0);
+    EXPECT_EQ(packet.Bits(Field::kIpDst), 2);
   }
 }
 

@@ -38,7 +38,7 @@ query nets [group_alerts_by = "ip.dst/24"] {
 query flood { packets | filter ip.proto == 17 | reduce n = count() by ip.dst | filter n > 2000 }
 """
 # pmacct sends counters only every 20 s, and no alert could end between the faults if it awaited them.
-CONFIG = '[captures]\nrepeats = "count"\n[sampling.unsampled_ports]\npmacct = [1]\n'
+CONFIG = '[captures]\nrepeats = "count"\n[sampling.unsampled_ports]\npmacct = [0x3fffffff]\n'
 SPREAD = "query spread { packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst }"
 # The clocks of the sender and the switches cannot agree to the packet, so a boundary is left quiet.
 QUIET_SECONDS = 0.1
@@ -309,7 +309,9 @@ class RealExportersTest(SflowTestCase):
 
         printed = self.succeed("history", "flood", "--events", "--from", "10m", "--json")
         start, *_, end = (event for event in map(json.loads, printed.splitlines()) if event["key"])
-        self.assertLess(end["window"], first + 15)
+        # If Open vSwitch's counters come too late for window 10, the end must await the faults'.
+        is_confirmed = "awaited_windows" not in got["flood"][10]["sampled"]
+        self.assertLess(end["window"], first + (15 if is_confirmed else 21))
         self.assertEqual((start["event"], start["window"]), ("start", first + 2))
         self.assertEqual((start["key"], start["certainty"]), ({"ip.dst": VICTIM}, "certain"))
         self.assertEqual((end["event"], end["id"]), ("end", start["id"]), end)

@@ -147,6 +147,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Mirrors that come in a tunnel](tunnelled-mirrors.md)
 - [Bounds from sampled switches](sampled-bounds.md)
 - [Reading sFlow](sflow.md)
+- [Accounting for a router's ports and sub-agents](sflow-accounting.md)
 - [Questions about the past](recording.md)
 
 ## Measuring

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "base/known_bug.h"
 #include "bounds/test_queries.h"
 #include "fetch/assemble.h"
 #include "fetch/testing/local_run.h"
@@ -185,6 +186,12 @@ TEST_F(SampledRunTest, KeysThatAnExactSwitchCannotNameAreNotBlamedOnSampling) {
   Install(20'000, "", {.cells = 2});
   const query::Result result = Answer(std::vector<Host>(12, {.exact = 11'000}));
   EXPECT_GT(std::ranges::count(result.affected, query::Reason::kOverflow, &query::Affected::reason), 0);
+}
+
+TEST_F(SampledRunTest, KnownBugPacketsThatPassTwoRoutersCountOnce) {
+  Install(20'000);
+  // Both sample the same 15,000 packets, as no core port is listed.
+  KNOWN_BUG(EXPECT_TRUE(Answer({{0, 15'000}}).rows.empty()));
 }
 
 TEST_F(SampledRunTest, AResultSaysHowManyWindowsAwaitCounters) {

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "base/known_bug.h"
 #include "sampled/test_router.h"
 
 namespace needlepoint::sampled {
@@ -184,6 +185,15 @@ TEST_F(AccountingTest, AHeldUnitOutlastsAChangeOfRate) {
   EXPECT_EQ(sealed.back().unit, 100);
   exporter.HoldUnit(false);
   EXPECT_EQ(SealNext().unit, 800);
+}
+
+TEST_F(AccountingTest, KnownBugARestartedSwitchStillLacksASilentSubAgent) {
+  ports[2].sub_agent = 1;
+  Wait(6);
+  sub_agents[1].loss = 1;
+  ASSERT_TRUE(Wait(9).partial);
+  exporter = Exporter("r1", kLength, {});
+  KNOWN_BUG(EXPECT_TRUE(Wait(9).Holds(1)));
 }
 
 TEST_F(AccountingTest, EachLimitIsReported) {

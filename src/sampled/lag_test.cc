@@ -3,6 +3,7 @@
 #include <deque>
 #include <random>
 
+#include "base/known_bug.h"
 #include "packet/frame_writer.h"
 #include "packet/make_packet.h"
 #include "sampled/exporter.h"
@@ -165,6 +166,10 @@ TEST(Lag, MovesNoSampleThatWaitsInTheNetwork) {
   const Course growing = [](int64_t time) { return std::clamp((time + 5'000) / 10.0, 0.0, 400.0); };
   ExpectNoneMoved({.path_milliseconds = growing});
   ExpectNoneMoved({.path_milliseconds = During(-200, 100, 300, Constant(0)), .uptime_step = 1'000});
+}
+
+TEST(Lag, KnownBugMovesNoSampleOnAPathThatIsAlwaysSlow) {
+  KNOWN_BUG(EXPECT_EQ(LagTrial({.path_milliseconds = Constant(300)}, 0).Run().moved, 0));
 }
 
 TEST(Lag, LacksAWindowWhoseLastSamplesAreStillOnTheirWay) {

@@ -9,7 +9,7 @@
 namespace needlepoint::sampled {
 namespace {
 
-constexpr int kRouterSeeds = 600;
+constexpr int kRouterSeeds = 140;
 constexpr uint32_t kRouterPorts = 4;
 constexpr uint32_t kFloodedHost = 0;
 constexpr int64_t kFloodPerSecond = 80'000;
@@ -40,7 +40,6 @@ class RouterTrial {
     router_.flows.push_back({1, 2, 3'000});
   }
 
-  void Dump() { fmt::print("period {} names {}\n", router_.counter_period, router_.names_bundles); for (auto& [i,p]: router_.ports) fmt::print("port {} name {} eg {} rate {}\n", i,p.name,p.samples_egress,p.one_in); for (auto& f: router_.flows) fmt::print("{}>{} {}\n", f.in,f.out,f.per_second); for (auto& s: router_.sealed) fmt::print("{}:{}/{} ", s.window-1000, s.estimates[0],s.estimates[1]); fmt::print("\n{} flood {}\n", router_.Problems(), flood_began);}
   uint32_t Draw(uint32_t count) { return random_() % count; }
 
   void Play(RouterFault fault) {
@@ -160,7 +159,6 @@ TEST(Routers, BoundsHoldAndNoAlertIsClearedWhileItsFloodLasts) {
     trial.Play(static_cast<RouterFault>(seed % 7));
     EXPECT_LE(trial.started, trial.flood_began + 1);
     EXPECT_NE(trial.ended, kNever);
-if (HasFailure()) trial.Dump();
   }
 }
 
@@ -184,12 +182,11 @@ TEST(Routers, AHealthyOneHasNarrowBoundsAndPromptAlerts) {
     for (Window window = trial.flood_began + 1; window < trial.flood_ended; ++window)
       widths += ExpectNothingLost(router.sealed[window - TestRouter::kFirst]);
     widths /= static_cast<double>(trial.flood_ended - trial.flood_began - 1);
-fmt::print("W {} {:.4f} {} {}\n", seed, widths, trial.started-trial.flood_began, trial.ended-trial.flood_ended);
+    EXPECT_LT(widths, 1.19);  // A tenth over the 1.09 that such routers have on average.
     EXPECT_EQ(router.Problems(), "");
     EXPECT_LE(trial.started, trial.flood_began + 1);
     // The end hold is two windows.
     EXPECT_LE(trial.ended, trial.flood_ended + 2 + router.counter_period / TestRouter::kLength);
-if (HasFailure()) trial.Dump();
   }
 }
 

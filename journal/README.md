@@ -149,6 +149,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Reading sFlow](sflow.md)
 - [Accounting for a router's ports and sub-agents](sflow-accounting.md)
 - [Questions about the past](recording.md)
+- [One judgement of each recorded window](judging-the-recording.md)
 
 ## Measuring
 

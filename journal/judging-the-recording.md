@@ -13,6 +13,7 @@
 **The rule.** `past/judge.h` is the only place that judges. A record is written with the doubts that stand at its close, and verdicts raise or lift them later. Nothing is deleted.
 
 - **The clock.** A *stint* is one process with one setting of its clock. Its records count once a vote has confirmed that clock, also afterwards. A pull can prove a clock right or slow, but only the asker can tell a fast clock from a slow link, so planners send that verdict. Most voters decide each window, and silence changes nothing. A wrong clock refutes the stint back to its last confirmation.
+  A later confirmation stops short of the windows that an earlier stint has, as a cluster that boots with slow clocks does come to agree on them.
 - **Transit.** A result that names a switch tells it its windows. A question waits for the results of its last window.
 - **Counters** of sampled routers confirm or refute earlier windows.
 - **Membership** stays with the planner, which sends each term with its address.

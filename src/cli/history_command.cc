@@ -6,6 +6,7 @@
 #include "cli/remote.h"
 #include "cli/roll_up.h"
 #include "cli/step_rules_finder.h"
+#include "cli/text_table.h"
 
 namespace needlepoint::cli {
 namespace {

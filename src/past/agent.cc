@@ -118,9 +118,8 @@ void Agent::Keep(Window window, bool is_whole) {
   for (const sampled::Hindsight& counters : std::exchange(hindsights_, {})) judge_.Hear(counters);
   const Judge::Opinion opinion = judge_.Close(window);
   PassOnVerdicts();
-  if (opinion.confirmed_from) confirmed_from_ = opinion.confirmed_from;
   if ((opinion.doubts & kMisdated) != 0 || disk_.IsFull()) return;
-  if ((opinion.doubts & kUndated) == 0) RefuteStintsAhead(window, opinion.stint);
+  if (const auto failed = std::exchange(to_repeat_, {})) Confirm(*failed);
   if (!head_) return;
   RecordHead head = *std::move(head_);
   head.window = window;
@@ -149,22 +148,23 @@ void Agent::Keep(Window window, bool is_whole) {
 
 void Agent::PassOnVerdicts() {
   for (const Verdict& verdict : judge_.TakeVerdicts()) disk_.Amend(verdict);
+  if (const auto confirmation = judge_.TakeConfirmation()) Confirm(*confirmation);
 }
 
-// As after `set-time --discard`. If the files cannot be read, it is tried again.
-void Agent::RefuteStintsAhead(Window closed, uint64_t own) {
-  const std::optional<Window> from = std::exchange(confirmed_from_, std::nullopt);
-  if (!from) return;
-  const auto ahead = std::make_shared<std::set<uint64_t>>();
+void Agent::Confirm(const Judge::Confirmation& confirmation) {
+  ++confirming_;
+  const auto verdicts = std::make_shared<std::vector<Verdict>>();
   disk_.Write(
-      [ahead, closed](RingWriter& writer) -> absl::Status {
-        NP_ASSIGN_OR_RETURN(*ahead, writer.StintsAfter(closed));
+      [verdicts, confirmation](RingWriter& writer) -> absl::Status {
+        NP_ASSIGN_OR_RETURN(const auto last_by_stint, writer.LastByStint(confirmation.first));
+        *verdicts = confirmation.VerdictsBeside(last_by_stint);
         return absl::OkStatus();
       },
-      [this, ahead, own, from](const absl::Status& read) {
-        if (!read.ok()) confirmed_from_ = from;
-        ahead->erase(own);
-        for (const uint64_t stint : *ahead) disk_.Amend({*from - 1, kNever, stint, kMisdated});
+      [this, verdicts, confirmation](const absl::Status& read) {
+        --confirming_;
+        if (!read.ok()) to_repeat_ = confirmation;
+        for (const Verdict& verdict : *verdicts) disk_.Amend(verdict);
+        StartJob();
       });
 }
 
@@ -270,8 +270,8 @@ std::shared_ptr<Agent::Job> Agent::NextJob() const {
   const Window overdue = (environment_.Now() - kLongestSealWait) / options_->place.window_length;
   std::shared_ptr<Job> next;
   for (const auto& job : jobs_) {
-    const bool is_ready =
-        (last_written_ >= job->end - 1 && !judge_.IsOpen(job->end - 1)) || overdue >= job->end;
+    const bool is_judged = confirming_ == 0 && !judge_.IsOpen(job->end - 1);
+    const bool is_ready = (last_written_ >= job->end - 1 && is_judged) || overdue >= job->end;
     const bool may_go = job->turns > 0 || (is_ready && bytes < kMostBytesOfAnswers);
     if (!job->answered && may_go && (!next || job->turns < next->turns)) next = job;
   }

@@ -80,7 +80,7 @@ class Agent final : public switches::Recorder {
   };
 
   void PassOnVerdicts();
-  void RefuteStintsAhead(Window closed, uint64_t own);
+  void Confirm(const Judge::Confirmation& confirmation);
   void Ask(protocol::NodeId from, protocol::AskRecording ask);
   std::shared_ptr<Job> NextJob() const;
   void StartJob();
@@ -100,7 +100,8 @@ class Agent final : public switches::Recorder {
   bool is_unchecked_ = false;
   std::vector<sampled::Hindsight> hindsights_;  // That the judge has yet to hear.
   std::optional<Window> last_written_;
-  std::optional<Window> confirmed_from_;  // Until the stints that were ahead of it are refuted.
+  int confirming_ = 0;
+  std::optional<Judge::Confirmation> to_repeat_;  // The files could not be read for it.
   bool failing_ = false;
 
   std::vector<Prefix> victims_;

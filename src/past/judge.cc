@@ -9,6 +9,25 @@
 
 namespace needlepoint::past {
 
+// A stint that has recorded a window which is still to come was ahead, as before `set-time
+// --discard`. Any other keeps its windows: a cluster that boots with slow clocks comes to agree on
+// them, but only once they have passed the time at which it stopped.
+std::vector<Verdict> Judge::Confirmation::VerdictsBeside(
+    const std::map<uint64_t, Window>& last_by_stint) const {
+  std::vector<Verdict> verdicts;
+  Window from = first;
+  for (const auto& [other, its_last] : last_by_stint) {
+    if (other == stint) continue;
+    if (is_firm && its_last > last) {
+      verdicts.push_back({first - 1, kNever, other, kMisdated});
+    } else {
+      from = std::max(from, its_last + 1);
+    }
+  }
+  if (from <= last) verdicts.push_back({from, last, stint, 0, kUndated});
+  return verdicts;
+}
+
 Judge::Judge(Options options, runtime::Environment& environment)
     : options_(options),
       environment_(environment),
@@ -95,8 +114,7 @@ bool Judge::IsOutvoted() const {
 // If a step has put the clock right, it had drifted off at some time after its last vote.
 void Judge::Confirm() {
   stint_.clock = Stint::Clock::kRight;
-  if (stint_.first <= stint_.last)
-    verdicts_.push_back({stint_.first, stint_.last, stint_.id, 0, kUndated});
+  if (stint_.first <= stint_.last) confirmation_ = {stint_.id, stint_.first, stint_.last};
   const std::optional<Stint> former = std::exchange(former_, std::nullopt);
   if (former && std::abs(former->offset - stint_.offset) >
                     timekeeping::SwitchTolerance(options_.window_length))
@@ -136,7 +154,8 @@ Judge::Opinion Judge::Close(Window window) {
   } else if (!stint_.votes.empty()) {
     stint_.clock = kRight;
     stint_.unchecked = window;
-    if (!std::exchange(stint_.was_confirmed, true)) opinion.confirmed_from = stint_.first;
+    if (!std::exchange(stint_.was_confirmed, true))
+      confirmation_ = {stint_.id, stint_.first, window, /*is_firm=*/true};
   }
   stint_.votes.clear();
   stint_.last = window;

@@ -27,9 +27,16 @@ class Judge {
   struct Opinion {
     uint64_t stint = 0;
     Doubts doubts = 0;
-    // If the clock is newly confirmed: the first window by it. Another stint that has recorded a
-    // window after this opinion's was ahead of the time, and is misdated from there on.
-    std::optional<Window> confirmed_from;
+  };
+  // Of a stint's clock, and so of the windows that it has recorded undated.
+  struct Confirmation {
+    // Given the last window of which each stint has a usable record.
+    std::vector<Verdict> VerdictsBeside(const std::map<uint64_t, Window>& last_by_stint) const;
+
+    uint64_t stint = 0;
+    Window first = 0;
+    Window last = 0;
+    bool is_firm = false;  // It rests on a whole window's votes, and not only on the first.
   };
 
   Judge(Options options, runtime::Environment& environment);
@@ -40,6 +47,7 @@ class Judge {
   Opinion Close(Window window);
 
   std::vector<Verdict> TakeVerdicts() { return std::exchange(verdicts_, {}); }
+  std::optional<Confirmation> TakeConfirmation() { return std::exchange(confirmation_, {}); }
   // Whether a verdict on that window is likely to come in a moment.
   bool IsOpen(Window window) const;
   // It holds for now, and is not to be stored: transit goes on until a later result shows none.
@@ -79,6 +87,7 @@ class Judge {
   Stint stint_;
   std::optional<Stint> former_;  // The last with a right clock, until this one is judged.
   std::vector<Verdict> verdicts_;
+  std::optional<Confirmation> confirmation_;
 
   std::optional<protocol::WindowSpan> recounted_;  // The latest such windows, with no gap.
   Window named_ = -1;  // The last window of any result that has named the switch for transit.

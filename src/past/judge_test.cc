@@ -94,6 +94,15 @@ TEST_F(JudgeTest, ABootWithASlowClockChangesNoEarlierAnswer) {
   EXPECT_EQ(Outcomes(), "~~~~") << "the thinner rings still have the truth";
 }
 
+TEST_F(JudgeTest, NorDoesOneThatTheClusterComesToAgreeWith) {
+  Play(4, 5'000);
+  Restart(0);
+  for (Window window = kFirst; window < window_; ++window) KeepIdle(0, window);
+  time_.RunFor(kMillisecond);
+  Play(2, 100);
+  EXPECT_EQ(Outcomes(), "~~~~==");
+}
+
 TEST_F(JudgeTest, WindowsOfATimeThatWasDiscardedAreGaps) {
   Play(1, 100);
   KeepIdle(2, window_ + 1);

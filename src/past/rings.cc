@@ -242,17 +242,17 @@ absl::Status RingWriter::Amend(std::span<const Verdict> verdicts) {
   return amended;
 }
 
-absl::StatusOr<std::set<uint64_t>> RingWriter::StintsAfter(Window window) const {
-  std::set<uint64_t> stints;
-  NP_ASSIGN_OR_RETURN(const auto paths, FilesWith(place_, window + 1, kNever));
+absl::StatusOr<std::map<uint64_t, Window>> RingWriter::LastByStint(Window first) const {
+  std::map<uint64_t, Window> last;
+  NP_ASSIGN_OR_RETURN(const auto paths, FilesWith(place_, first, kNever));
   for (const fs::path& path : paths) {
     NP_ASSIGN_OR_RETURN(const std::string bytes, ReadUnlessGone(path));
     for (const FoundRecord& record : FindRecords(bytes)) {
-      if (record.head.window > window && (record.doubts & kUnusable) == 0)
-        stints.insert(record.head.stint);
+      if (record.head.window >= first && (record.doubts & kUnusable) == 0)
+        last[record.head.stint] = std::max(last[record.head.stint], record.head.window);
     }
   }
-  return stints;
+  return last;
 }
 
 RingReader::RingReader(const Place& place, std::vector<Verdict> verdicts)

@@ -51,8 +51,8 @@ class RingWriter {
                       Doubts doubts);
   // After an error, some files may have them and others not.
   absl::Status Amend(std::span<const Verdict> verdicts);
-  // Those with a usable record of a later window.
-  absl::StatusOr<std::set<uint64_t>> StintsAfter(Window window) const;
+  // The last window of which each stint has a usable record, if that is `first` or later.
+  absl::StatusOr<std::map<uint64_t, Window>> LastByStint(Window first) const;
 
   // The files and folders that are to be synced.
   std::set<std::filesystem::path> TakeChanged() { return std::exchange(changed_, {}); }

@@ -100,7 +100,7 @@ TEST_F(JudgeTest, NorDoesOneThatTheClusterComesToAgreeWith) {
   for (Window window = kFirst; window < window_; ++window) KeepIdle(0, window);
   time_.RunFor(kMillisecond);
   Play(2, 100);
-  EXPECT_EQ(Outcomes(), "~~~~==");
+  EXPECT_EQ(Outcomes(), "~~~~~=") << "a window begins at the rate of the last";
 }
 
 TEST_F(JudgeTest, WindowsOfATimeThatWasDiscardedAreGaps) {

@@ -1,4 +1,6 @@
 #include "api/routes.h"
+#include "archive/history.h"
+#include "base/known_bug.h"
 #include "base/time_format.h"
 #include "planner/test_planners.h"
 
@@ -66,6 +68,14 @@ TEST_F(PastRoutesTest, AKeyMayLeaveOutColumns) {
     EXPECT_EQ(Get("history/results", asked)["items"][0]["rows"].size(), 1);
     EXPECT_EQ(Get("history/events", asked)["items"].size(), 1);
   }
+}
+
+TEST_F(PastRoutesTest, KnownBugAMistypedKeyIsAnErrorOnALaterPageToo) {
+  CommitWithCustomers();
+  const std::string after = archive::HistoryCursor::Of(kFirst, kFirst + 1).ToString();
+  const Json page =
+      Get("history/results", {{"query", "q"}, {"after", after}, {"key", "custmer=acme"}});
+  KNOWN_BUG(EXPECT_TRUE(page.contains("error")));
 }
 
 TEST_F(PastRoutesTest, AKeyThatCanMatchNothingIsAnError) {

@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "base/known_bug.h"
 #include "past/groups.h"
 #include "past/limits.h"
 #include "past/test_recordings.h"
@@ -274,6 +275,15 @@ TEST_F(InquiryTest, AReportThatMakesNoSenseIsAMissingSwitch) {
     };
     EXPECT_THAT(MissingIn(Checked(kBodies[1]).at(0)), ElementsAre("a"));
   }
+}
+
+TEST_F(InquiryTest, KnownBugAQuestionAddsNothingToASuddenSurge) {
+  Start(/*samples_per_window=*/1'000);
+  Play(1, 500);
+  Open({query::CompileBody(kBodies[0])});
+  spare_tuples_ = 0;
+  time_.RunFor(kSecond);
+  KNOWN_BUG(EXPECT_THAT(tuples_, testing::IsEmpty()));
 }
 
 TEST_F(InquiryTest, WaitsForBudgetForWindowsToComeAndStopsWhenDropped) {

@@ -3,6 +3,7 @@
 #include <fstream>
 
 #include "base/hash.h"
+#include "base/known_bug.h"
 #include "base/proto.h"
 #include "past/test_recordings.h"
 
@@ -203,6 +204,15 @@ TEST_F(JudgeTest, RecordsOfTheFirstVersionOpenAndCanBeRefuted) {
   time_.RunFor(kMillisecond);
   Restart(0);
   EXPECT_EQ(Outcomes(), "=a=");
+}
+
+TEST_F(JudgeTest, KnownBugASwitchThatNeverReturnsAfterARestoreIsNamed) {
+  Play(1, 100);
+  Stop(2);
+  members_.switches.pop_back();
+  undone_ = {{kFirst, kFirst}};
+  const query::Result result = Ask({query::CompileBody(kVictimsSources), kFirst}).at(0);
+  KNOWN_BUG(EXPECT_FALSE(result.IsExact()));
 }
 
 // Each switch has spells of one fault each, with calm windows between them.

@@ -69,8 +69,8 @@ std::string WhyNoPrefix(const std::string& text) {
   int length = -1;
   if (address && absl::SimpleAtoi(text.substr(slash + 1), &length) && length >= 0 &&
       length < address->MaxLength()) {
-    return fmt::format("has bits set past its length; did you mean `{}`?",
-                       FormatPrefix(address->Truncated(length)));
+    return fmt::format("has bits set past its length; did you mean `{}`? For the host, write `{}`",
+                       FormatPrefix(address->Truncated(length)), FormatPrefix(*address));
   }
   return "is not an IP address or prefix, such as 192.0.2.1, 192.0.2.0/24 or 2001:db8::/32";
 }
@@ -116,7 +116,7 @@ class ColumnReader {
   absl::StatusOr<TableColumn> Finish(const std::string& path, bool is_key, std::string& note) && {
     const size_t all = texts_.size() - 1;
     // A key with a mistyped address must not pass for text.
-    if (is_key && (2 * Convert(AsAddressOrPrefix) > all || name() == "prefix")) {
+    if (is_key && (2 * Convert(AsAddressOrPrefix) > all || name() == "prefix" || HasAddresses())) {
       if (const uint32_t bad = FirstUnconverted(); bad <= all) {
         return BadInput("{}:{}: `{}` {}", path, texts_.FirstLineOf(bad), EscapeText(texts_[bad]),
                         WhyNoPrefix(std::string(texts_[bad])));
@@ -148,6 +148,21 @@ class ColumnReader {
   }
 
  private:
+  // Whether most texts begin with one, whatever length follows.
+  bool HasAddresses() const {
+    if (!HasLengths()) return false;
+    size_t addresses = 0;
+    for (uint32_t code = 1; code < texts_.size(); ++code) {
+      const std::string_view text = texts_[code];
+      const size_t slash = text.find('/');
+      uint32_t length = 0;
+      const bool ends_well =
+          slash == text.npos || absl::SimpleAtoi(std::string(text.substr(slash + 1)), &length);
+      addresses += ends_well && ParsePrefix(text.substr(0, slash)) ? 1 : 0;
+    }
+    return 2 * addresses > texts_.size() - 1;
+  }
+
   // Returns how many of the texts gave a value.
   size_t Convert(Value (*convert)(std::string_view)) {
     values_.resize(texts_.size());
@@ -338,12 +353,15 @@ absl::StatusOr<std::vector<uint32_t>> ReadRows(
     return CheckAlignment(path, line, cells, header, may_split_numbers);
   };
   UnmarkedRanges unmarked(header, keys);
-  const TakeCsvRow expand = ExpandingRanges(path, header, keys, add_row);
+  const auto read_all = [&](const TakeCsvRow& each) {
+    return ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U), each);
+  };
+  const TakeCsvRow expand = ExpandingRanges(path, header, keys, read_all, add_row);
   const auto take = [&](uint32_t line, std::span<const std::string> cells) {
     unmarked.See(line, cells);
     return expand(line, cells);
   };
-  NP_RETURN_IF_ERROR(ForEachCsvRow(path, text, header.dialect, std::max(header.line, 1U), take));
+  NP_RETURN_IF_ERROR(read_all(take));
   if (lines.size() > 1 && first_short == lines.back() && !absl::ascii_iscntrl(text.back())) {
     return BadInput("{}:{}: the file ends in the middle of this row; if it is whole, end the line",
                     path, first_short);

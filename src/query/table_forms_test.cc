@@ -97,12 +97,34 @@ TEST(TableForms, OfRangesThatShareAPrefixTheNarrowerHasIt) {
   }
 }
 
+TEST(TableForms, NestedRangesHaveTheSameRowsInAnyOrder) {
+  std::string widest_first;
+  std::string widest_last;
+  for (int i = 0; i < 24; ++i) {
+    const std::string row = fmt::format("10.0.0.0-10.0.1.{},r{}\n", 30 - i, i);
+    widest_first += row;
+    widest_last.insert(0, row);
+  }
+  const std::string start = "net,who\n10.0.1.0/29,own\n";
+  EXPECT_THAT(FaultOf("net,who\n1.0.0.0/30,a\n1.0.0.0-1.0.0.3,b\n"), HasSubstr("same key"));
+  EXPECT_EQ(PrefixesOf(TableByNet(start + widest_first)),
+            PrefixesOf(TableByNet(start + widest_last)));
+}
+
+TEST(TableForms, TheNarrowerOfTwoRangesThatOverlapInPartWins) {
+  const TableRef table = TableByNet("net,who\n1.0.0.5-1.0.9.0,wide\n1.0.0.0-1.0.0.7,narrow\n");
+  for (size_t row = 0; const Prefix& prefix : PrefixesOf(table)) {
+    const bool is_shared = Prefix::V4(0x01000000).Truncated(29).Contains(prefix);
+    EXPECT_EQ(table->At(1, row++), Value(is_shared ? "narrow" : "wide")) << FormatPrefix(prefix);
+  }
+}
+
 TEST(TableForms, ABadRangeIsRefusedWithItsLine) {
   for (const char* csv : {"net\n1.0.0.9-1.0.0.1\n", "net\n1.0.0.1-::9\n", "first,last\n1.0.0.1\n",
                           "first,last\n16777216,16777471\n", "first,last\n1.0.0.0/24,1.0.1.0\n"})
     EXPECT_THAT(FaultOf(csv), testing::ContainsRegex("t.csv:2: .* is not a range")) << csv;
   EXPECT_THAT(FaultOf("net\n1.0.0.0/8\n2.0.0.0-9\n::/0\n"), HasSubstr("t.csv:3: "));
-  EXPECT_THAT(FaultOf("net,a\n1.0.0.0-1.0.0.4,1\n1.0.0.4-1.0.0.4,2\n"), HasSubstr("same key"));
+  EXPECT_THAT(FaultOf("net,a\n1.0.0.0-1.0.0.4,1\n1.0.0.0-1.0.0.4,2\n"), HasSubstr("same key"));
 }
 
 // The key is the heading that has a `*` before it.
@@ -143,6 +165,21 @@ TEST(TableForms, RangesUnderOtherHeadingsAreRefused) {
     EXPECT_THAT(FaultBy("*start,end", rows), HasSubstr("no ranges, rename `end`")) << rows;
     EXPECT_EQ(FaultBy("*start,other", rows), "") << rows;
   }
+}
+
+TEST(TableForms, ARangeWhoseEndsHaveTheirNetworksLengthIsRefused) {
+  for (const char* header : {"*start,end", "*from,to", "*low,high"}) {
+    for (const char* rows : {"192.0.2.0/24,192.0.2.50/24\n", "192.0.2.0/24,192.0.2.50\n",
+                             "2001:db8::/64,2001:db8::ff/64\n"})
+      EXPECT_THAT(FaultBy(header, rows), HasSubstr(kSeemRanges)) << header << rows;
+  }
+  EXPECT_EQ(FaultBy("*network,broadcast", "192.0.2.0/24,192.0.2.255\n"), "");
+  EXPECT_EQ(FaultBy("*from,to", "10.0.0.0/24,192.0.2.0/24\n10.0.1.0/24,192.0.2.9\n"), "");
+}
+
+TEST(TableForms, HostsWithTheirNetworksLengthAreRefusedForThat) {
+  EXPECT_THAT(FaultOf("net,who\n198.51.100.7/24,a\n203.0.113.9/24,b\n"),
+              HasSubstr("For the host, write `198.51.100.7/32`"));
 }
 
 TEST(TableForms, HeadingsDecideWhereTheCellsAreUnlikeRanges) {

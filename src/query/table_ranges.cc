@@ -9,12 +9,11 @@
 #include <utility>
 
 #include "packet/prefix.h"
+#include "query/limits.h"
 #include "query/result.h"
 
 namespace needlepoint::query {
 namespace {
-
-using Widths = absl::flat_hash_map<Prefix, absl::uint128>;  // Of the range that has each prefix.
 
 std::optional<Prefix> AsAddress(std::string text) {
   absl::StripAsciiWhitespace(&text);
@@ -40,60 +39,117 @@ void Cover(const Prefix& first, const Prefix& last, const Prefix& within,
   for (const bool upper : {false, true}) Cover(first, last, within.Half(upper), prefixes);
 }
 
-// Public lists have ranges that overlap. Where two would have the same prefix, the narrower wins:
-// if it comes later, by giving the two halves. Any other clash is left for the table to refuse.
-void Claim(const Prefix& prefix, absl::uint128 width, Widths& widths, std::vector<Prefix>& won) {
-  const auto [other, is_new] = widths.try_emplace(prefix, width);
-  if (is_new || other->second == width || (width < other->second && prefix.IsAddress()))
-    return won.push_back(prefix);
-  if (other->second < width) return;
-  for (const bool upper : {false, true}) Claim(prefix.Half(upper), width, widths, won);
-}
+struct Range {
+  absl::uint128 Width() const {
+    return absl::MakeUint128(last.high, last.low) - absl::MakeUint128(first.high, first.low);
+  }
+  std::vector<Prefix> Prefixes() const {
+    std::vector<Prefix> prefixes;
+    Cover(first, last, Prefix::All(first.v6), prefixes);
+    return prefixes;
+  }
 
-}  // namespace
+  Prefix first;
+  Prefix last;
+};
 
-TakeCsvRow ExpandingRanges(const std::string& path, const CsvHeader& header,
-                           const std::vector<std::string>& keys, TakeCsvRow take) {
-  std::vector<size_t> places;
-  places.reserve(keys.size());
-  for (const std::string& key : keys)
-    places.push_back(std::ranges::find(header.names, key) - header.names.begin());
-  return [&path, &header, places, widths = Widths(), take = std::move(take)](
-             uint32_t line, std::span<const std::string> cells) mutable -> absl::Status {
-    for (const size_t place : places) {
-      if (line == header.line || place >= cells.size()) continue;
-      const std::string& cell = cells[place];
-      const bool has_two = header.range_start == place;
-      const size_t dash = has_two ? cell.size() : cell.find('-');
-      if (dash == std::string::npos) continue;
-      const std::string end = !has_two                   ? cell.substr(dash + 1)
-                              : place + 1 < cells.size() ? cells[place + 1]
-                                                         : "";
-      const std::optional<Prefix> first = AsAddress(cell.substr(0, dash));
-      const std::optional<Prefix> last = AsAddress(end);
-      // It may be a text, or the key `start` may hold numbers.
-      if (has_two ? !first && !header.names[place + 1].empty() : !first || !last) continue;
-      if (!first || !last || first->v6 != last->v6 || *last < *first) {
-        return BadInput("{}:{}: `{}` to `{}` is not a range of addresses", path, line,
-                        EscapeText(cell.substr(0, dash)), EscapeText(end));
-      }
-      std::vector<Prefix> prefixes;
-      Cover(*first, *last, Prefix::All(first->v6), prefixes);
-      if (places.size() == 1) {
-        const absl::uint128 width =
-            absl::MakeUint128(last->high, last->low) - absl::MakeUint128(first->high, first->low);
-        for (const Prefix& prefix : std::exchange(prefixes, {}))
-          Claim(prefix, width, widths, prefixes);
-      }
+class RangeExpander {
+ public:
+  RangeExpander(const std::string& path, const CsvHeader& header,
+                const std::vector<std::string>& keys, ReadAllRows read_all, TakeCsvRow take)
+      : path_(path), header_(header), read_all_(std::move(read_all)), take_(std::move(take)) {
+    for (const std::string& key : keys)
+      places_.push_back(std::ranges::find(header.names, key) - header.names.begin());
+  }
+
+  absl::Status operator()(uint32_t line, std::span<const std::string> cells) {
+    for (const size_t place : places_) {
+      NP_ASSIGN_OR_RETURN(const std::optional<Range> range, RangeAt(place, line, cells));
+      if (!range) continue;
+      if (places_.size() == 1 && narrowest_.empty()) NP_RETURN_IF_ERROR(FindNarrowest());
       std::vector<std::string> row(cells.begin(), cells.end());
-      for (const Prefix& prefix : prefixes) {
+      for (const Prefix& prefix : range->Prefixes()) {
+        if (IsOfNarrowerRow(prefix, range->Width())) continue;
         row[place] = FormatPrefix(prefix);
-        NP_RETURN_IF_ERROR(take(line, row));
+        NP_RETURN_IF_ERROR(take_(line, row));
       }
       return absl::OkStatus();
     }
-    return take(line, cells);
-  };
+    return take_(line, cells);
+  }
+
+ private:
+  absl::StatusOr<std::optional<Range>> RangeAt(size_t place, uint32_t line,
+                                               std::span<const std::string> cells) const {
+    if (line == header_.line || place >= cells.size()) return std::nullopt;
+    const std::string& cell = cells[place];
+    const bool has_two = header_.range_start == place;
+    const size_t dash = has_two ? cell.size() : cell.find('-');
+    if (dash == std::string::npos) return std::nullopt;
+    const std::string end = !has_two                   ? cell.substr(dash + 1)
+                            : place + 1 < cells.size() ? cells[place + 1]
+                                                       : "";
+    const std::optional<Prefix> first = AsAddress(cell.substr(0, dash));
+    const std::optional<Prefix> last = AsAddress(end);
+    // It may be a text, or the key `start` may hold numbers.
+    if (has_two ? !first && !header_.names[place + 1].empty() : !first || !last)
+      return std::nullopt;
+    if (!first || !last || first->v6 != last->v6 || *last < *first) {
+      return BadInput("{}:{}: `{}` to `{}` is not a range of addresses", path_, line,
+                      EscapeText(cell.substr(0, dash)), EscapeText(end));
+    }
+    return Range{*first, *last};
+  }
+
+  // Public lists have ranges that overlap, and there the narrower row wins, wherever it is in the
+  // file. A clash of two that are equally wide is left for the table to refuse.
+  bool IsOfNarrowerRow(const Prefix& prefix, absl::uint128 width) const {
+    absl::uint128 size = 1;
+    for (int length = prefix.MaxLength(); length > 0 && size <= width; --length, size <<= 1) {
+      if (length > prefix.length) continue;
+      const auto rival = narrowest_.find(prefix.Truncated(length));
+      if (rival != narrowest_.end() && rival->second < width) return true;
+    }
+    return false;
+  }
+
+  absl::Status FindNarrowest() {
+    const size_t place = places_[0];
+    const auto see = [&](uint32_t line, std::span<const std::string> cells) -> absl::Status {
+      NP_ASSIGN_OR_RETURN(std::optional<Range> range, RangeAt(place, line, cells));
+      const auto own = range || place >= cells.size() ? std::nullopt : ParsePrefix(cells[place]);
+      if (own) range = {*own, LastAddressOf(*own)};
+      for (const Prefix& prefix : own     ? std::vector{*own}
+                                  : range ? range->Prefixes()
+                                          : std::vector<Prefix>()) {
+        absl::uint128& width = narrowest_.try_emplace(prefix, range->Width()).first->second;
+        width = std::min(width, range->Width());
+      }
+      if (narrowest_.size() <= kMaxTableRows) return absl::OkStatus();
+      return BadInput("{}:{}: a table may have at most {} rows", path_, line, kMaxTableRows);
+    };
+    return read_all_(see);
+  }
+
+  const std::string& path_;
+  const CsvHeader& header_;
+  ReadAllRows read_all_;
+  TakeCsvRow take_;
+  std::vector<size_t> places_;
+  absl::flat_hash_map<Prefix, absl::uint128> narrowest_;  // The width of each prefix's row.
+};
+
+}  // namespace
+
+Prefix LastAddressOf(Prefix prefix) {
+  while (!prefix.IsAddress()) prefix = prefix.Half(true);
+  return prefix;
+}
+
+TakeCsvRow ExpandingRanges(const std::string& path, const CsvHeader& header,
+                           const std::vector<std::string>& keys, ReadAllRows read_all,
+                           TakeCsvRow take) {
+  return RangeExpander(path, header, keys, std::move(read_all), std::move(take));
 }
 
 }  // namespace needlepoint::query

@@ -10,6 +10,7 @@
 #include <tuple>
 
 #include "query/result.h"
+#include "query/table_ranges.h"
 
 namespace needlepoint::query {
 namespace {
@@ -61,12 +62,17 @@ std::optional<Prefix> AsBareAddress(const std::string& cell) {
   return may_be ? ParsePrefix(cell) : std::nullopt;
 }
 
-// Some databases write a length after every address, and some ranges are of networks.
-bool AreTwoPrefixes(const std::string& a, const std::string& b) {
-  const auto has_length = [](const std::string& cell) {
-    return cell.find('/') != cell.npos && ParsePrefix(cell);
-  };
-  return a != b && has_length(a) && has_length(b);
+// Some databases write a length after every address, which may be that of its network, and some
+// ranges are of networks. A network's own last address beside it adds nothing.
+bool AreEndsWithLengths(const std::string& key, const std::string& other, bool are_named_ends) {
+  const std::optional<Prefix> network = key.find('/') != key.npos ? ParsePrefix(key) : std::nullopt;
+  const size_t slash = other.find('/');
+  const std::optional<Prefix> address = AsBareAddress(other.substr(0, slash));
+  if (!network || !address || key == other) return false;
+  if (slash != other.npos && ParsePrefix(other)) return are_named_ends;
+  if (slash == other.npos && network->IsAddress()) return false;  // The way to mark a host.
+  if (!network->Contains(*address)) return are_named_ends;
+  return *address != LastAddressOf(*network);
 }
 
 // A range lies in one /8, or else runs to the end of one. The two sides of a NAT rarely do.
@@ -133,8 +139,9 @@ UnmarkedRanges::UnmarkedRanges(const CsvHeader& header, const std::vector<std::s
 void UnmarkedRanges::See(uint32_t line, std::span<const std::string> cells) {
   for (Candidate& one : candidates_) {
     if (std::max(one.key, one.other) >= cells.size() || one.spans.size() == kMostSpans) continue;
-    if (one.named == Named::kEnds && one.line == 0 &&
-        AreTwoPrefixes(cells[one.key], cells[one.other]))
+    const bool are_ends = one.named == Named::kEnds;
+    if ((are_ends || one.named == Named::kFromAndTo) && one.line == 0 &&
+        AreEndsWithLengths(cells[one.key], cells[one.other], are_ends))
       one.line = line;
     if (header_.range_start == one.key) continue;
     const std::optional<Prefix> other = AsBareAddress(cells[one.other]);

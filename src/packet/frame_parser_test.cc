@@ -53,6 +53,25 @@ TEST(ParseFrame, ReadsTcpOverIpv4WithoutThePadding) {
   }
 }
 
+TEST(ParseFrame, NoSourceAddressHidesACutPacketUnderMpls) {
+  const auto parse = [](const std::string& packet) {
+    return Parsed(kEthernetAddresses + "8847 00010140" + packet + kSynHeader, Link::kEthernet);
+  };
+  const auto from = [&](const std::string& source) {
+    return parse("60000000 0398 06 40" + source + "20010db8000000000000000000000007");
+  };
+  for (const char* type : {"8100", "9100", "88a8", "8847", "88e7", "0806"}) {
+    EXPECT_EQ(from(fmt::format("20010db8 {} 0001 021a2bfffe3c4d5e", type))["tcp.srcport"],
+              Value(1234))
+        << type;
+  }
+  // This one is a pseudowire's frame too.
+  EXPECT_NE(from("20010db8 0800 4500 0028000000004006").packet.words[kPresentWord] & kCutAnything,
+            0);
+  EXPECT_EQ(parse("4600 0398 0000 0000 4006 477b 81000001 0026abbc 01010101")["ip.src"],
+            Address("129.0.0.1"));
+}
+
 // By link type. Each has a SYN with the payload "hi".
 std::vector<std::pair<uint32_t, std::string>> WrappedSyns() {
   const std::string ethernet = kEthernetAddresses + "0800" + kIpv4Syn;

@@ -258,6 +258,7 @@ class Unwrapper {
     const uint32_t ip = TypeByIpVersion(rest_.bytes);
     if (ip != kUnknown && FillsTheRest(ip)) return ip;
     if (out_.cut) return kUnknown;
+    if (ip == kEtherIpv6 && MayBeCutIpv6()) return CutIpv6OrEthernet();
     if (LooksLikeEthernet()) return kEtherBridged;
     if (Byte(0) >> 4 == 0) return Pass(4, kEtherBridged);  // A pseudowire's control word.
     if (Byte(0) != 0x10) return ip;
@@ -273,10 +274,37 @@ class Unwrapper {
   }
 
   bool HasIpv4Checksum() {
-    if (Byte(0) != 0x45 || !Need(kIpv4HeaderBytes)) return false;
+    const size_t header_bytes = size_t{4} * (Byte(0) & 0xf);
+    if (header_bytes < kIpv4HeaderBytes || rest_.length < header_bytes || !Need(header_bytes))
+      return false;
     uint32_t sum = 0;
-    for (size_t at = 0; at < kIpv4HeaderBytes; at += 2) sum += Short(at);
+    for (size_t at = 0; at < header_bytes; at += 2) sum += Short(at);
     return sum % 0xffff == 0;
+  }
+
+  // A sender chooses its source address, so that tells nothing. But its packet must be routable.
+  bool MayBeCutIpv6() {
+    constexpr size_t kLongestJumboBytes = 10'000;
+    const size_t length = kIpv6HeaderBytes + Short(4);
+    if (length <= rest_.length || length > kLongestJumboBytes) return false;
+    if (rest_.length < kIpv6HeaderBytes || !Need(kIpv6HeaderBytes)) return false;
+    const uint32_t destination = Byte(24);
+    return destination >> 5 == 1 || destination >> 1 == 0x7e || destination == 0xff ||
+           Short(24) == 0x64;
+  }
+
+  uint32_t CutIpv6OrEthernet() const {
+    if (!LooksLikeEthernet()) return kEtherIpv6;
+    size_t at = kMacBytes;
+    while (rest_.Captured(at + 8) && IsVlan(Short(at))) at += kVlanTagBytes;
+    const bool has_ip_inside = Short(at) == TypeByIpVersion(After(rest_.bytes, at + 2));
+    const uint32_t next = Byte(6);
+    const bool has_transport = next == kProtoTcp || next == kProtoUdp || next == kProtoIcmpv6;
+    if (!has_ip_inside) return has_transport ? kEtherIpv6 : kUnknown;
+    const bool has_options =
+        IsExtensionHeader(next) && rest_.Captured(kIpv6HeaderBytes + 1) &&
+        (Byte(kIpv6HeaderBytes) == kProtoTcp || Byte(kIpv6HeaderBytes) == kProtoUdp);
+    return has_transport || has_options ? kUnknown : kEtherBridged;
   }
 
   bool LooksLikeEthernet() const {

@@ -187,8 +187,8 @@ class QueryRun {
   // The last asks of the switch are taken back, so it is not to blame for their lack of an answer.
   virtual void Withdraw(uint32_t switch_index) = 0;
 
-  // Between rounds. The switch counts packets that another has counted, so it can give only
-  // suspects.
+  // Between rounds. The switch counts packets that another has counted, so the two cannot be
+  // added up.
   virtual void NoteRecounts(uint32_t /*switch_index*/) {}
 
   // Between rounds. A rough guess, from what switches have withheld and the rows still in doubt.

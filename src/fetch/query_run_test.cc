@@ -106,34 +106,91 @@ TEST_F(QueryRunTest, ASparingRunTakesSummariesOnlyInItsTurn) {
   EXPECT_EQ(summarized, 1);
 }
 
-TEST_F(QueryRunTest, ASwitchThatCountsPacketsAgainGivesOnlySuspects) {
-  Install("filter n > 1000");
-  for (const int packets : {105, 200}) {
-    Count([=](uint32_t) { return packets; });
-    for (const bool has_time : {true, false}) {
-      const RunSetup setup{.topology = &topology_, .window = window_, .layouts = {layout_}};
-      const auto run = QueryRun::Create(setup);
-      const SnapshotAt snapshot_at = [&](uint32_t s, Window) { return snapshots_[s].get(); };
-      const auto ask = [&] {
-        while (const int64_t wanted = run->Wanted(kAmpleBudget)) {
-          const Round round = run->Next(wanted);
-          for (uint32_t s = 0; s < round.asks.size(); ++s) {
-            if (!round.asks[s].empty())
-              run->Absorb(s, round.asks[s], AnswerLocally(snapshot_at, s, round.asks[s]));
-          }
-        }
-      };
-      ask();
-      run->NoteRecounts(3);
-      if (has_time) ask();
-      const query::Result result =
-          Assemble(setup, std::array{run->Finish(std::nullopt).findings}, 100).result;
-      ASSERT_FALSE(result.affected.empty());
-      EXPECT_EQ(result.affected[0].switches, std::vector<std::string>{"s3"});
-      EXPECT_EQ(result.suspects.value().size(), 1);
-      ASSERT_EQ(result.rows.size(), has_time && packets == 200 ? 1 : 0);
-      for (const query::Row& row : result.rows) EXPECT_LE(std::get<int64_t>(row[1]), 1'800);
+// Runs to the end, with switches 3 and 4 counting packets that others count too.
+class RecountingTest : public QueryRunTest {
+ protected:
+  query::Result ResultOf(int at_others, int at_3, int at_4, bool has_time = true) {
+    Count([=](uint32_t s) { return s == 3 ? at_3 : s == 4 ? at_4 : at_others; });
+    const RunSetup setup{.topology = &topology_, .window = window_, .layouts = {layout_}};
+    const auto run = QueryRun::Create(setup);
+    Ask(*run);
+    for (const uint32_t s : {3, 4}) run->NoteRecounts(s);
+    if (has_time) Ask(*run);
+    return Assemble(setup, std::array{run->Finish(std::nullopt).findings}, 100).result;
+  }
+
+  void Ask(QueryRun& run) {
+    const SnapshotAt snapshot_at = [&](uint32_t s, Window) { return snapshots_[s].get(); };
+    while (const int64_t wanted = run.Wanted(kAmpleBudget)) {
+      const Round round = run.Next(wanted);
+      for (uint32_t s = 0; s < round.asks.size(); ++s) {
+        if (!round.asks[s].empty())
+          run.Absorb(s, round.asks[s], AnswerLocally(snapshot_at, s, round.asks[s]));
+      }
     }
+  }
+};
+
+TEST_F(RecountingTest, AKeyHasTheHighestOfTheCountsThatCannotBeAdded) {
+  Install("filter n > 1000");
+  for (const auto& [at_others, at_3, at_4] :
+       {std::array{200, 200, 1'100}, {0, 1'600, 0}, {150, 1'100, 1'600}}) {
+    const query::Result result = ResultOf(at_others, at_3, at_4);
+    ASSERT_FALSE(result.affected.empty());
+    EXPECT_EQ(result.affected[0].switches, (std::vector<std::string>{"s3", "s4"}));
+    EXPECT_EQ(result.partial, result.affected[0].switches);
+    ASSERT_EQ(result.rows.size(), 1);
+    EXPECT_GT(std::get<int64_t>(result.rows[0][1]), 1'200);
+    EXPECT_LE(std::get<int64_t>(result.rows[0][1]), 1'600);
+    EXPECT_EQ(result.suspects.value().size(), 1);
+  }
+}
+
+TEST_F(RecountingTest, CopiesTakeNoKeyOverItsThreshold) {
+  Install("filter n > 1000");
+  for (const bool has_time : {true, false}) {
+    const query::Result result = ResultOf(100, 700, 700, has_time);
+    EXPECT_FALSE(result.affected.empty());
+    EXPECT_TRUE(result.rows.empty());
+    EXPECT_FALSE(result.suspects_over_threshold);
+  }
+}
+
+TEST_F(QueryRunTest, ASwitchThatLacksTheSamePartOfEachWindowStillGivesSuspects) {
+  Install("filter n > 1000 | left join old on ip.dst | filter n > 3 * before", 64,
+          "let old = packets | reduce before = count() by ip.dst;");
+  auto query = std::make_shared<bounds::SplitQuery>(*layout_.query);
+  for (const query::Step& step : query->steps) {
+    if (step.kind != query::StepKind::kLeaf) continue;
+    bounds::Leaf& leaf = query->leaves[step.limit];
+    leaf.lag = step.columns.back().name == "before" ? 1 : 0;
+    leaf.threshold.reset();
+    if (leaf.lag == 0) leaf.threshold = {0, 1'000};
+  }
+  layout_.query = query;
+  Count([](uint32_t) { return 0; });
+  const auto before = std::move(snapshots_);
+  Count([](uint32_t s) { return s == 3 ? 5'000 : 0; });
+  const SnapshotAt snapshot_at = [&](uint32_t s, Window window) {
+    return (window == window_ ? snapshots_ : before)[s].get();
+  };
+  for (const Window window : {window_ - 1, window_}) snapshot_at(3, window)->MarkPartial();
+  for (const bool is_steady : {true, false}) {
+    const RunSetup setup{.topology = &topology_, .window = window_, .layouts = {layout_, layout_}};
+    const auto run = QueryRun::Create(setup);
+    while (const int64_t wanted = run->Wanted(kAmpleBudget)) {
+      const Round round = run->Next(wanted);
+      for (uint32_t s = 0; s < round.asks.size(); ++s) {
+        auto sections = AnswerLocally(snapshot_at, s, round.asks[s]);
+        for (program::Section& section : sections) {
+          if (s == 3 && is_steady) section.steady = true;
+        }
+        if (!round.asks[s].empty()) run->Absorb(s, round.asks[s], sections);
+      }
+    }
+    const query::Result result =
+        Assemble(setup, std::array{run->Finish(std::nullopt).findings}, 100).result;
+    EXPECT_EQ(result.suspects.value().size(), is_steady ? 1 : 0);
   }
 }
 

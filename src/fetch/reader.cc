@@ -37,6 +37,7 @@ void Reader::Absorb(uint32_t switch_index, const program::Ask& ask,
   const program::Section silence;
   const program::Section& answer = section != nullptr ? *section : silence;
   std::optional<State>& first = states_[switch_index];
+  if (!first && answer.steady) steady_.push_back(switch_ids()[switch_index]);
   if (!first) first = answer.state;
   if (answer.state == State::kUnknown || answer.state != first) {
     lost_[switch_index] = true;

@@ -157,6 +157,8 @@ class Reader {
 
   // Switches whose first answer had this state.
   std::vector<uint32_t> AnsweredAs(program::Section::State state) const;
+  // Whether the switch with this id has said so: see program::Section.
+  bool IsSteady(uint32_t id) const { return std::ranges::count(steady_, id) > 0; }
 
   virtual bounds::Relation Rows(const bounds::Leaf& leaf, Assume assume) = 0;
   virtual Proposal Propose(const Doubt& doubt) = 0;
@@ -210,6 +212,7 @@ class Reader {
 
   std::vector<std::optional<program::Section::State>> states_;
   std::vector<uint64_t> dropped_;
+  std::vector<uint32_t> steady_;
   std::vector<bool> is_askable_;
   std::vector<bool> lost_;  // The switch no longer has the snapshot that it first answered from.
 };

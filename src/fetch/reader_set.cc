@@ -279,6 +279,16 @@ std::set<uint32_t> ReaderSet::UnevenSwitches() const {
   }
   std::set<uint32_t> uneven;
   if (lacked.empty()) return uneven;
+  // One that lacks the same part of each window is even.
+  std::set<uint32_t> unsteady;
+  for (const auto& reader : readers_) {
+    for (const State state : {State::kComplete, State::kPartial, State::kUnknown}) {
+      for (const uint32_t s : reader->AnsweredAs(state)) {
+        if (!reader->IsSteady(s)) unsteady.insert(s);
+      }
+    }
+  }
+  std::erase_if(lacked, [&](const auto& one) { return !unsteady.contains(one.first); });
   for (const auto& reader : readers_) {
     for (const State state : {State::kComplete, State::kPartial}) {
       for (const uint32_t s : reader->AnsweredAs(state)) {

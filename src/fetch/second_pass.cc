@@ -108,11 +108,9 @@ class TwoPassRun : public QueryRun {
     Findings& findings = conclusion.findings;
     Findings even = second_->Finish(stopped).findings;
     if (!recounting_.empty()) TakeBounds(even, findings);
-    if (!uneven_.empty() || !findings.HasBounded()) {
-      findings.seen = std::move(even.seen);
-      if (findings.sampled)
-        findings.sampled->least = even.sampled ? std::move(even.sampled->least) : std::nullopt;
-    }
+    findings.seen = std::move(even.seen);
+    if (findings.sampled)
+      findings.sampled->least = even.sampled ? std::move(even.sampled->least) : std::nullopt;
     if (Estimates()) AddCertainRows(first_->EstimatedAnswer(), findings.seen);
     if (findings.key != even.key) findings.key.reset();
     if (!findings.sampled) findings.sampled = std::move(even.sampled);
@@ -132,6 +130,7 @@ class TwoPassRun : public QueryRun {
     first.partial = {partial.begin(), partial.end()};
     first.missing = std::move(second.missing);
     first.bounded = std::move(second.bounded);
+    first.top_floor = second.top_floor;
   }
 
   // The two runs' values are of different switches, so no owner may rank them or add them up.
@@ -145,10 +144,9 @@ class TwoPassRun : public QueryRun {
     return recounting_.empty() && first_->CanEstimate() && first_->UnevenSwitches() == uneven_;
   }
 
-  // Only it can name the victims at a switch that recounts. Otherwise it goes first if it is
-  // cheaper: with more of a key's packets, it takes a smaller sample to pass the threshold.
+  // It does if it is cheaper: with more of a key's packets, it takes a smaller sample to pass the
+  // threshold.
   bool FirstGoesFirst() {
-    if (!recounting_.empty()) return uneven_.empty() && first_->Outlook().round > 0;
     if (!Estimates()) return false;
     const Demand second = second_->Outlook();
     if (second.held == 0 && second.least == 0) return false;  // It asks for no spills yet.
@@ -157,8 +155,7 @@ class TwoPassRun : public QueryRun {
   }
 
   void LetSecondAsk(uint32_t switch_index) {
-    if (second_ && !uneven_.contains(switch_index) && !recounting_.contains(switch_index))
-      second_->Withdraw(switch_index);
+    if (second_ && !uneven_.contains(switch_index)) second_->Withdraw(switch_index);
   }
 
   Round NoteAsker(Round round) {
@@ -180,8 +177,8 @@ class TwoPassRun : public QueryRun {
 
   void BeginSecond() {
     asked_by_second_.assign(asked_by_second_.size(), false);
-    second_ = create_(setup_);
-    for (const std::set<uint32_t>* switches : {&uneven_, &recounting_, &given_up_}) {
+    second_ = RunSeparately(setup_, create_, recounting_);
+    for (const std::set<uint32_t>* switches : {&uneven_, &given_up_}) {
       for (const uint32_t s : *switches) second_->GiveUp(s);
     }
   }

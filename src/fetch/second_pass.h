@@ -6,21 +6,18 @@
 // suspect too, if it holds even where the key had its present share at that switch all along.
 #pragma once
 
-#include <functional>
 #include <memory>
 
-#include "fetch/query_run.h"
+#include "fetch/separate_runs.h"
 
 namespace needlepoint::fetch {
-
-using RunFactory = std::function<std::unique_ptr<QueryRun>(const RunSetup&)>;
 
 // Runs the query, and if it has a threshold, again without any such switches. The second run gives
 // the findings' `seen` rows, and so the result's suspects. It has no say in rows or bounds. It is
 // served before the first, unless that can name suspects for fewer tuples.
 //
-// A switch that counts another's packets again is left out too, whatever the query. Then the second
-// run gives the rows and bounds, and the first gives the suspects, unless some switch is uneven.
+// A switch that counts another's packets again is run separately in the second pass, whatever the
+// query. That pass then gives the rows and bounds too.
 std::unique_ptr<QueryRun> WithSecondPass(RunSetup setup, RunFactory create);
 
 }  // namespace needlepoint::fetch

@@ -45,11 +45,11 @@ absl::StatusOr<std::vector<std::string>> InterfaceWatch::Look() {
   return doubts;
 }
 
-absl::StatusOr<bool> InterfaceWatch::IsWhole(Nanos now) {
-  const absl::StatusOr<std::vector<std::string>> doubts = Look();
+absl::StatusOr<std::vector<std::string>> InterfaceWatch::Doubts(Nanos now) {
+  absl::StatusOr<std::vector<std::string>> doubts = Look();
   if (!doubts.ok()) return CannotCapture(interface_.name, doubts.status());
   doubts_.Log(interface_.name, *doubts, now);
-  return doubts->empty();
+  return doubts;
 }
 
 }  // namespace needlepoint

@@ -19,12 +19,14 @@ class InterfaceWatch {
   // For one that cannot be read at present.
   explicit InterfaceWatch(LiveInterface interface) : interface_(std::move(interface)) {}
 
-  // Fails, now or in IsWhole, if another of these links lies below it. They are by index.
+  // Fails, now or in Doubts, if another of these links lies below it. They are by index.
   absl::Status KeepApartFrom(std::map<int, std::string> captured);
 
-  // Whether it has had all its frames since the last call. If not, the log says why. Fails if the
-  // capture must be opened anew.
-  absl::StatusOr<bool> IsWhole(Nanos now);
+  // Why it may have missed frames since the last call, which it logs too. Fails if the capture must
+  // be opened anew.
+  absl::StatusOr<std::vector<std::string>> Doubts(Nanos now);
+
+  const std::string& name() const { return interface_.name; }
 
   std::vector<std::string> DownLinks() const {
     return losses_ ? losses_->DownLinks() : std::vector{interface_.name};

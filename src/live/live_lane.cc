@@ -82,10 +82,9 @@ bool LiveLane::Take(Input& input, Nanos until, PacketBatch& batch) {
     } else if (received->time >= std::max(skip_until_, shed_until_)) {
       Frame frame = received->frame;
       frame.in_port = input.in_port;
-      ++input.unreported.frames;
-      if (!input.unreported.tally.Take(input.tunnel, frame)) continue;
+      if (!input.watch->Take(received->time, window_length_, frame, input.unreported)) continue;
       input.survey.Add(frame);
-      if (sample_ != nullptr) sample_->Add(received->time, frame);
+      if (sample_ != nullptr && !sample_->Add(received->time, frame)) continue;
       if (received->time < boundary_) [[unlikely]]
         carried_over_ += Mix(received->time);
       AddFrame(std::max(received->time, read_until_), frame, batch);
@@ -123,8 +122,9 @@ absl::Status LiveLane::EndSlice() {
   LogDrops();
   LogWarnings();
   for (InterfaceWatch& watch : watches_) {
-    NP_ASSIGN_OR_RETURN(const bool is_whole, watch.IsWhole(read_until_));
-    if (!is_whole) ++lost_;
+    NP_ASSIGN_OR_RETURN(const std::vector<std::string> doubts, watch.Doubts(read_until_));
+    if (!doubts.empty()) ++lost_;
+    NoteDoubts(watch.name(), doubts);
   }
   for (const Input& input : inputs_) {
     if (!input.queue->IsBound()) return CannotCapture(input.interface, "it was replaced");
@@ -143,14 +143,26 @@ absl::Status LiveLane::ReportWindow() {
     if (!verdict.ok()) return CannotCapture(input.interface, verdict.status());
     dropped_ += verdict->dropped;
     if (verdict->is_in_doubt) ++lost_;
+    NoteDoubts(input.interface, verdict->doubts);
   }
   return absl::OkStatus();
+}
+
+void LiveLane::NoteDoubts(const std::string& interface, const std::vector<std::string>& doubts) {
+  for (const std::string& doubt : doubts) {
+    std::string told =
+        doubt.starts_with(interface + ' ') ? doubt : fmt::format("{}: {}", interface, doubt);
+    if (std::ranges::count(doubts_, told) == 0) doubts_.push_back(std::move(told));
+  }
 }
 
 std::vector<std::string> LiveLane::DownLinks() const {
   std::vector<std::string> names;
   for (const InterfaceWatch& watch : watches_) {
     for (std::string& name : watch.DownLinks()) names.push_back(std::move(name));
+  }
+  for (const Input& input : inputs_) {
+    for (std::string& name : input.watch->SilentTunnelNames()) names.push_back(std::move(name));
   }
   return names;
 }

@@ -5,6 +5,7 @@
 
 #include <functional>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "live/frame_queue.h"
@@ -22,7 +23,6 @@ class LiveLane : public PacketSource {
     uint32_t in_port = 0;
     bool is_loopback = false;  // It never splits its frames, so each is one packet.
     std::unique_ptr<FrameQueue> queue;
-    std::optional<MirrorTunnel> tunnel;
     std::shared_ptr<MirrorWatch> watch;  // Shared by the interface's queues.
     MirrorWatch::Part unreported;
 
@@ -42,6 +42,7 @@ class LiveLane : public PacketSource {
   void SampleInto(TransitSample* sample) override { sample_ = sample; }
   uint64_t Lost() override { return lost_; }
   std::vector<std::string> DownLinks() const override;
+  std::vector<std::string> TakeDoubts() override { return std::exchange(doubts_, {}); }
   uint64_t Dropped() const override { return dropped_; }
   uint64_t Shed() const override { return shed_; }
   uint64_t CarriedOver() const override { return carried_over_; }
@@ -53,6 +54,7 @@ class LiveLane : public PacketSource {
   void Await(Nanos longest);
   absl::Status EndSlice();
   absl::Status ReportWindow();
+  void NoteDoubts(const std::string& interface, const std::vector<std::string>& doubts);
   void LogDrops();
   void LogWarnings();
 
@@ -70,6 +72,7 @@ class LiveLane : public PacketSource {
   Nanos reported_until_ = 0;
   Nanos busy_until_ = 0;
   uint64_t lost_ = 0;
+  std::vector<std::string> doubts_;
   uint64_t dropped_ = 0;
   uint64_t shed_ = 0;
   Nanos boundary_ = 0;  // The last that was skipped to.

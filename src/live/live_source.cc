@@ -34,6 +34,7 @@ size_t RingCount(size_t threads, size_t receive_queues) {
 // Deals the interface's queues out to the lanes.
 absl::StatusOr<LinkLosses> OpenInterface(const LiveInterface& interface, const LinkState& state,
                                          const LinkTable& table, Nanos window_length,
+                                         const std::filesystem::path& tunnels,
                                          std::vector<std::vector<LiveLane::Input>>& by_lane) {
   const size_t rings = RingCount(by_lane.size(), table.ReceiveQueues(interface.name));
   NP_ASSIGN_OR_RETURN(LinkLosses losses, LinkLosses::Open(state, interface.lower_links));
@@ -41,19 +42,20 @@ absl::StatusOr<LinkLosses> OpenInterface(const LiveInterface& interface, const L
                       interface.xdp
                           ? OpenXdpAndARing(state, table, window_length, losses)
                           : OpenRings(state.index, LinkOfHardware(state.hardware_type), rings));
-  NP_ASSIGN_OR_RETURN(const auto watch, MirrorWatch::Open(interface, state, queues.size()));
+  NP_ASSIGN_OR_RETURN(const auto watch,
+                      MirrorWatch::Open(interface, state, queues.size(),
+                                        tunnels.empty() ? tunnels : tunnels / interface.name));
   for (auto& queue : queues) {
     std::ranges::min_element(by_lane, {}, std::ranges::size)
         ->push_back({interface.name, static_cast<uint32_t>(interface.in_port),
-                     state.hardware_type == ARPHRD_LOOPBACK, std::move(queue), interface.tunnel,
-                     watch});
+                     state.hardware_type == ARPHRD_LOOPBACK, std::move(queue), watch});
   }
   return losses;
 }
 
 absl::StatusOr<Lanes> OpenLanes(const std::vector<LiveInterface>& interfaces, size_t threads,
                                 Nanos window_length, const std::function<Nanos()>& clock,
-                                bool needs_all) {
+                                const std::filesystem::path& tunnels, bool needs_all) {
   const LinkTable table;
   std::vector<std::vector<LiveLane::Input>> by_lane(threads);
   std::vector<InterfaceWatch> watches;
@@ -69,7 +71,7 @@ absl::StatusOr<Lanes> OpenLanes(const std::vector<LiveInterface>& interfaces, si
       return BadInput("the switch would read {} twice, the second time as {}", same->second,
                       interface.name);
     }
-    auto losses = OpenInterface(interface, *state, table, window_length, by_lane);
+    auto losses = OpenInterface(interface, *state, table, window_length, tunnels, by_lane);
     if (!losses.ok()) return CannotCapture(interface.name, losses.status());
     watches.emplace_back(interface, state->index, *std::move(losses));
   }
@@ -112,13 +114,14 @@ absl::StatusOr<Descriptor> ShareStamps() {
 }
 
 absl::StatusOr<Lanes> OpenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
-                                     Nanos window_length, const std::function<Nanos()>& clock) {
-  return OpenLanes(interfaces, threads, window_length, clock, /*needs_all=*/true);
+                                     Nanos window_length, const std::function<Nanos()>& clock,
+                                     const std::filesystem::path& tunnels) {
+  return OpenLanes(interfaces, threads, window_length, clock, tunnels, /*needs_all=*/true);
 }
 
 absl::StatusOr<Lanes> ReopenInterfaces(const std::vector<LiveInterface>& interfaces, size_t threads,
-                                       Nanos window_length) {
-  return OpenLanes(interfaces, threads, window_length, SystemNow,
+                                       Nanos window_length, const std::filesystem::path& tunnels) {
+  return OpenLanes(interfaces, threads, window_length, SystemNow, tunnels,
                    /*needs_all=*/interfaces.size() == 1);
 }
 

@@ -56,6 +56,118 @@ TEST(MirrorWatch, ATunnelThatNeverComesIsInDoubt) {
   EXPECT_FALSE(watch.Report(3, PartOf(kSetting, {100, MirroredSyn()}))->is_in_doubt);
 }
 
+// One queue of an interface that is read with `tunnel`.
+class NamedTunnelTest : public testing::Test {
+ protected:
+  static constexpr Nanos kLength = 3 * kSecond;
+
+  // At that part of the open window. Gives whether it counts.
+  bool Take(double at, const std::string& hex) {
+    const std::string bytes = Hex(hex);
+    Frame frame = {Link::kEthernet, bytes};
+    return watch_->Take(start_ + static_cast<Nanos>(at * kLength), kLength, frame, part_);
+  }
+
+  void Send(uint32_t session, int frames, double until = 1) {
+    for (int i = 0; i < frames; ++i)
+      EXPECT_TRUE(Take(until * i / frames, InErspan(++numbers_[session], session)));
+  }
+
+  bool Doubts() { return watch_->Report(start_ += kLength, std::exchange(part_, {}))->is_in_doubt; }
+
+  void Establish(uint32_t session, double until = 1) {
+    for (int i = 0; i < 4; ++i) {
+      Send(session, 100, until);
+      EXPECT_FALSE(Doubts());
+    }
+  }
+
+  void Restart() {
+    watch_.emplace(LiveInterface{.name = "m", .tunnel = MirrorTunnel::kErspan}, 1, std::nullopt,
+                   Hex("020000000009"), folder_);
+  }
+
+  void SetUp() override { Restart(); }
+  void TearDown() override { std::filesystem::remove_all(folder_); }
+
+  const std::filesystem::path folder_ = fmt::format("{}tunnels-{}", testing::TempDir(), getpid());
+  std::optional<MirrorWatch> watch_;
+  MirrorWatch::Part part_;
+  Nanos start_ = 0;
+  std::map<uint32_t, uint32_t> numbers_;  // By session.
+};
+
+TEST_F(NamedTunnelTest, ABusyOneThatFallsSilentIsMissingUntilItIsHeardAgain) {
+  Establish(1);
+  Send(1, 50, 0.5);
+  EXPECT_TRUE(Doubts());
+  for (int i = 0; i < 1'000; ++i) {
+    Send(2, 60);
+    EXPECT_TRUE(Doubts());
+  }
+  EXPECT_THAT(watch_->SilentTunnelNames(), testing::ElementsAre(testing::HasSubstr("10.9.0.1")));
+  for (const uint32_t session : {1, 2}) Send(session, 100);
+  EXPECT_FALSE(Doubts());
+}
+
+TEST_F(NamedTunnelTest, ItsUsualPausesAreNoSilence) {
+  Establish(1, 0.1);
+  EXPECT_TRUE(Doubts());
+}
+
+TEST_F(NamedTunnelTest, AQuietOrOneOffSenderDegradesNothing) {
+  for (int i = 0; i < 100; ++i) {
+    if (i % 10 < 8) Send(1, 20);
+    if (i % 10 < 2) Send(2, 200);
+    EXPECT_FALSE(Doubts()) << i;
+  }
+}
+
+TEST_F(NamedTunnelTest, NorDoesOneThatHasGrownQuiet) {
+  Establish(1);
+  for (int i = 0; i < 3; ++i) {
+    Send(1, 20);
+    EXPECT_FALSE(Doubts());
+  }
+  Restart();
+  EXPECT_FALSE(Doubts());
+}
+
+TEST_F(NamedTunnelTest, ASilentOneIsMissingAfterARestartUntilItIsDismissed) {
+  Establish(1);
+  Restart();
+  EXPECT_TRUE(Doubts());
+  ASSERT_EQ(std::filesystem::remove_all(folder_), 2);
+  EXPECT_FALSE(Doubts());
+  Establish(1);
+  Restart();
+  Establish(1, 0.1);
+}
+
+TEST_F(NamedTunnelTest, AFrameThatComesTwiceCountsOnce) {
+  for (uint32_t number = 1; number < 10; ++number) {
+    EXPECT_TRUE(Take(0.95, InErspan(number)));
+    EXPECT_FALSE(Take(0.95, InErspan(number)));
+  }
+  EXPECT_FALSE(Doubts());
+  EXPECT_FALSE(Take(0, InErspan(9)));
+  EXPECT_FALSE(Doubts());
+  EXPECT_TRUE(Take(0, InErspan(1)));  // Its sender has restarted.
+  EXPECT_TRUE(Doubts());
+  for (int i = 0; i < 3; ++i) EXPECT_TRUE(Take(0, InErspan(0, 2)));
+}
+
+TEST_F(NamedTunnelTest, APlainMirrorIsInDoubtWhateverCameBeforeAndTheHostsOwnTrafficIsNot) {
+  Send(1, 1);
+  EXPECT_FALSE(Doubts());
+  const std::string rest = MirroredSyn().substr(12);
+  for (const auto& [receiver, is_stray] :
+       {std::pair("020000000001", true), {"020000000009", false}, {"01005e000001", false}}) {
+    for (int i = 0; i < 100; ++i) EXPECT_FALSE(Take(0, receiver + rest));
+    EXPECT_EQ(Doubts(), is_stray) << receiver;
+  }
+}
+
 TEST(MirrorWatch, ALiveTunnelIsUnwrappedAndItsLossesCounted) {
   WithAPair([] {
     const auto named =

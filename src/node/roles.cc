@@ -6,6 +6,7 @@
 
 #include "api/server.h"
 #include "base/allocator.h"
+#include "base/hash.h"
 #include "capture/captures.h"
 #include "deploy/history_folder.h"
 #include "deploy/state_folder.h"
@@ -52,15 +53,30 @@ absl::StatusOr<std::shared_ptr<const traffic::Scenario>> LoadPlacedScenario(
 }
 
 // The batches' switch and site do not matter: the data plane knows its own.
+// Where a live switch remembers its busy tunnels.
+std::filesystem::path TunnelFolder(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
+                                   const std::filesystem::path& dir) {
+  if (dir.empty()) return dir;
+  return absolute(dir) / "tunnels" /
+         fmt::format("{:016x}", HashBytes(node.name, HashBytes(file.id)));
+}
+
+// A missing interface may be a typing error, unless the switch `resumes` its work after a stop.
+absl::StatusOr<Lanes> OpenLive(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
+                               const std::filesystem::path& dir, bool resumes) {
+  NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name, node.Interfaces()));
+  const std::filesystem::path tunnels = TunnelFolder(file, node, dir);
+  const Nanos length = file.config.window_length;
+  return resumes ? ReopenInterfaces(node.Interfaces(), node.threads, length, tunnels)
+                 : OpenInterfaces(node.Interfaces(), node.threads, length, SystemNow, tunnels);
+}
+
 absl::StatusOr<Lanes> OpenSource(const deploy::ClusterFile& file, const deploy::SwitchEntry& node,
                                  const Timeline& timeline, CaptureExtent& known) {
   if (const deploy::FromCapture* capture = node.Capture()) {
     return OpenCapture(capture->path, file.config, node.name, known, file.IndexFileOf(node));
   }
   NP_RETURN_IF_ERROR(CheckNeedsNoCapture(file.config, node.name, node.Interfaces()));
-  if (node.Reads<deploy::FromInterfaces>()) {
-    return OpenInterfaces(node.Interfaces(), node.threads, file.config.window_length);
-  }
   NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(file.inputs, timeline));
   const Traffic traffic = scenario->traffic();
   const std::optional<uint32_t> index = plan::FindSwitch(traffic.topology, node.name);
@@ -163,9 +179,16 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   CaptureExtent known;
   NP_ASSIGN_OR_RETURN(const SampledInput samples,
                       SampledInput::Open(self->cluster(), entry, follows));
+  SeatMemory brief;
+  SeatMemory& memory = restarts != nullptr ? restarts->seat : brief;
+  const bool is_live = entry.Reads<deploy::FromInterfaces>();
+  bool resumes = !follows && memory.HasServed(IdentityOf(self->cluster(), entry));
   const auto open = [&, reads = plane == nullptr]() -> absl::StatusOr<Lanes> {
     if (!reads) return Lanes();
-    return samples.OpenLanes([&] { return OpenSource(self->cluster(), entry, timeline, known); });
+    return samples.OpenLanes([&] {
+      return is_live ? OpenLive(self->cluster(), entry, dir, resumes)
+                     : OpenSource(self->cluster(), entry, timeline, known);
+    });
   };
   // This can be slow, or fail, so a new switch does it before it asks to join. A capture needs no
   // timeline, and is read before the switch is ready, so that the clock does not start without it.
@@ -180,8 +203,6 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   if (lanes.empty()) {
     NP_ASSIGN_OR_RETURN(lanes, open());
   }
-  SeatMemory brief;
-  SeatMemory& memory = restarts != nullptr ? restarts->seat : brief;
   NP_ASSIGN_OR_RETURN(const Seat seat, AwaitSeat(*self, entry, plans, memory));
   NP_RETURN_IF_ERROR(
       CheckKeepsOwnPackets(self->cluster(), entry, plans.At(kNever)->members, known));
@@ -204,14 +225,9 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
       return Serve(*self, node, [&](protocol::Vitals& vitals) { vitals.packets = node.packets(); });
     }
   }
-  const bool is_live = entry.Reads<deploy::FromInterfaces>();
-  const auto reopen = [&] {
-    return is_live
-               ? ReopenInterfaces(entry.Interfaces(), entry.threads, cluster.config.window_length)
-               : open();
-  };
+  resumes = true;
   switches::SwitchNode node(cluster, seat.id, self->loop(), plans, std::move(lanes),
-                            static_cast<int>(threads), reopen, std::move(plane));
+                            static_cast<int>(threads), open, std::move(plane));
   node.SlowDown(std::move(delay));
   node.RecordWith(recorder);
   if (is_live || entry.Sflow() != nullptr) node.WatchClock(switches::RawNow);
@@ -227,6 +243,7 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   return Serve(*self, node, [&](protocol::Vitals& vitals) {
     vitals.packets = node.packets();
     vitals.problems = samples.Problems();
+    std::ranges::move(node.Problems(), std::back_inserter(vitals.problems));
   });
 }
 

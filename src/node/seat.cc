@@ -106,10 +106,6 @@ Window FirstWindowOf(const plan::Members& members, const std::string& name) {
   return ids.empty() ? kNever : members.switches[ids[0]].terms[0].first;
 }
 
-SeatMemory::Self IdentityOf(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry) {
-  return {file.id, entry.name, entry.address.ToString()};
-}
-
 absl::Status Remember(Participant& self, const deploy::SwitchEntry& entry,
                       const switches::PlanSubscriber& plans, SeatMemory& memory) {
   const auto plan = plans.At(kNever);
@@ -224,6 +220,10 @@ class StreamSeat : public std::enable_shared_from_this<StreamSeat> {
 };
 
 }  // namespace
+
+SeatMemory::Self IdentityOf(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry) {
+  return {file.id, entry.name, entry.address.ToString()};
+}
 
 absl::Status CheckOwnSettings(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
                               const plan::Members& members, bool has_served) {

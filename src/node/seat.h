@@ -13,6 +13,8 @@ struct Seat {
   Topology topology;
 };
 
+SeatMemory::Self IdentityOf(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry);
+
 // The switch's id in that window, if `seat` starts only later at the same address; else `seat`.
 uint32_t SeatIn(const plan::Members& members, uint32_t seat, Window window);
 

@@ -44,6 +44,9 @@ class PacketSource {
   // The names of the links that bring its packets and are down, as of the last Read that gave none.
   virtual std::vector<std::string> DownLinks() const { return {}; }
 
+  // For a person: what has made Lost rise since the last call, where that is known.
+  virtual std::vector<std::string> TakeDoubts() { return {}; }
+
   // The packets that have gone and were counted, as of the last Read that gave none.
   virtual uint64_t Dropped() const { return 0; }
   // Those of them that ShedUntil dropped, whose times are therefore known.
@@ -54,7 +57,7 @@ class PacketSource {
   virtual uint64_t CarriedOver() const { return 0; }
 
   // A source that cannot be compared with others beforehand, as a capture is, adds the packets that
-  // it yields from now on to `sample`, unless that is null.
+  // it reads from now on to `sample`, unless that is null, and yields only those that it passes.
   virtual void SampleInto(TransitSample* /*sample*/) {}
 
   // Whether Read may be given a time that is a little ahead, and then yields packets as they come.

@@ -64,7 +64,7 @@ class TunnelReader {
   }
 
   // An ordinary flow can have any port, so the payload must fit too where its form is known.
-  Tunnel Udp() {
+  Tunnel Udp(bool expects_vxlan) {
     constexpr uint32_t kTzspOfEthernet = 0x01000001;
     if (!rest_.Captured(4)) return {Outer::kUnknown};
     const uint32_t port = Short(2);
@@ -73,7 +73,8 @@ class TunnelReader {
     if (!rest_.Captured(kVxlanBytes)) {
       return {is_vxlan_port && rest_.CutBefore(kVxlanBytes) ? Outer::kUnknown : Outer::kOtherIp};
     }
-    if (is_vxlan_port ? (Load8(rest_.bytes, 0) & kHasVni) != 0 : IsPlainVxlan()) return Vxlan(port);
+    if (is_vxlan_port ? (Load8(rest_.bytes, 0) & kHasVni) != 0 : IsPlainVxlan(expects_vxlan))
+      return Vxlan(port);
     if (port == kGenevePort && LinkInside(Short(2))) Begin("Geneve");
     if (port == kGreInUdpPort && LinkInside(Short(2))) Begin("GRE in UDP");
     if (port == kTzspPort && Load32(rest_.bytes, 0) == kTzspOfEthernet) Begin("TZSP");
@@ -115,9 +116,10 @@ class TunnelReader {
                       content == kIpPacket ? Link::kRawIp : Link::kEthernet);
   }
 
-  // With no extension, and around a frame of the usual types. That tells it on any port.
-  bool IsPlainVxlan() const {
+  // With no extension. Unless it is expected, it must be around a frame of the usual types too.
+  bool IsPlainVxlan(bool is_expected) const {
     if (Load32(rest_.bytes, 0) != kHasVni << 24 || Load8(rest_.bytes, 7) != 0) return false;
+    if (is_expected) return true;
     const uint32_t type = rest_.Captured(kVxlanBytes + kEthernetHeaderBytes) ? Short(20) : 0;
     return type == kEtherIpv4 || type == kEtherIpv6 || type == kEtherArp || type == kEtherVlan ||
            type == kEtherServiceVlan || type == kEtherMpls;
@@ -162,7 +164,7 @@ bool IsPlainlyNoTunnel(const Frame& frame) {
                                                                                               << 24;
 }
 
-Tunnel FindTunnel(const Frame& frame) {
+Tunnel FindTunnel(const Frame& frame, std::optional<MirrorTunnel> named) {
   Packet packet;
   const std::optional<FrameRest> rest = ParseIpHeaders(frame, packet);
   if ((packet.words[kPresentWord] & kCutExtensionHeaders) != 0) return {Outer::kUnknown};
@@ -173,10 +175,11 @@ Tunnel FindTunnel(const Frame& frame) {
   const uint32_t protocol = packet.Bits(Field::kNetProto);
   if (protocol != kProtoGre && protocol != kProtoUdp) return {};
   TunnelReader reader(*rest, frame.in_port);
-  Tunnel tunnel = protocol == kProtoGre ? reader.Gre() : reader.Udp();
+  Tunnel tunnel = protocol == kProtoGre ? reader.Gre() : reader.Udp(named == MirrorTunnel::kVxlan);
   if (tunnel.outer != Outer::kTunnel) return tunnel;
   const uint64_t source = HashOfAddress(packet, kSrcWord);
   const uint64_t destination = HashOfAddress(packet, kDstWord);
+  tunnel.sender = packet.Address(Field::kNetSrc);
   tunnel.way = Mix(source, destination);
   tunnel.way_back = Mix(destination, source);
   tunnel.session = Mix(tunnel.way, tunnel.session);

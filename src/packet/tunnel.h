@@ -6,6 +6,7 @@
 
 #include "packet/frame.h"
 #include "packet/mirror_tunnel.h"
+#include "packet/prefix.h"
 
 namespace needlepoint {
 
@@ -29,12 +30,14 @@ struct Tunnel {
   MirrorTunnel kind = MirrorTunnel::kNone;  // kNone if no setting unwraps it.
   uint64_t way = 0;                         // Hashes of its ends, in each order.
   uint64_t way_back = 0;
+  Prefix sender;
   uint64_t session = 0;            // The frames of one session are numbered in turn.
   std::optional<uint32_t> number;  // GRE's sequence number.
   std::optional<Frame> inner;      // Absent if the tunnel's header is cut, or of an unknown form.
 };
 
-Tunnel FindTunnel(const Frame& frame);
+// If the operator has `named` VXLAN, its header is enough to tell it on any port.
+Tunnel FindTunnel(const Frame& frame, std::optional<MirrorTunnel> named = std::nullopt);
 
 // True of most frames that are kOtherIp, and much quicker than FindTunnel.
 bool IsPlainlyNoTunnel(const Frame& frame);

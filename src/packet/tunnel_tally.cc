@@ -21,18 +21,20 @@ bool TakeInner(const Tunnel& tunnel, MirrorTunnel setting, Frame& frame) {
 }  // namespace
 
 bool TakeMirrored(std::optional<MirrorTunnel> setting, Frame& frame) {
-  return !setting || !Unwraps(setting) || TakeInner(FindTunnel(frame), *setting, frame);
+  return !setting || !Unwraps(setting) || TakeInner(FindTunnel(frame, setting), *setting, frame);
 }
 
-bool TunnelTally::Take(std::optional<MirrorTunnel> setting, Frame& frame) {
+bool TunnelTally::Take(std::optional<MirrorTunnel> setting, Frame& frame,
+                       const Listener& listener) {
   using Outer = Tunnel::Outer;
   if (setting == MirrorTunnel::kNone) return true;
   if (IsPlainlyNoTunnel(frame)) {
     ++others_;
     return !setting;
   }
-  const Tunnel tunnel = FindTunnel(frame);
+  const Tunnel tunnel = FindTunnel(frame, setting);
   if (setting && (tunnel.IsOf(*setting) || tunnel.outer == Outer::kUnknown)) {
+    if (listener && tunnel.IsOf(*setting) && !listener(tunnel)) return false;
     if (tunnel.number) numbers_.Add(tunnel.session, {*tunnel.number, 1});
     const bool is_taken = TakeInner(tunnel, *setting, frame);
     ++(is_taken ? unwrapped_ : unreadable_);

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -34,8 +35,11 @@ class TunnelTally {
   // Among fewer packets, a tunnel that carries ordinary traffic may have the most by chance.
   static constexpr uint64_t kEnoughPackets = 100;
 
+  // Hears of each frame of the named tunnel. If it gives false, the frame is ignored.
+  using Listener = std::function<bool(const Tunnel&)>;
+
   // Does what TakeMirrored does.
-  bool Take(std::optional<MirrorTunnel> setting, Frame& frame);
+  bool Take(std::optional<MirrorTunnel> setting, Frame& frame, const Listener& listener = nullptr);
   void Add(const TunnelTally& other);
 
   // If most packets are in a few tunnels that lead one way and were not unwrapped, what to tell the

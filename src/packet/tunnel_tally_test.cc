@@ -28,6 +28,16 @@ Packet Plain(const std::string& hex) {
   return Take(tally, std::nullopt, hex).value_or(Packet{});
 }
 
+TEST(TunnelTally, NamedVxlanHoldsAnyFrameOnAnyPort) {
+  const std::string ip = absl::BytesToHexString(Hex(MirroredSyn()).substr(14));
+  for (const char* link : {"8864 1100 0001 002a 0021", "9100 0005 0800", "8926 00000000 0800"}) {
+    const std::string frame = fmt::format("020000000001 020000000002 {} {}", link, ip);
+    TunnelTally tally;
+    EXPECT_EQ(Take(tally, MirrorTunnel::kVxlan, InUdp(10'800, "08000000 00000100" + frame)),
+              Plain(frame));
+  }
+}
+
 TEST(TunnelTally, UnwrapsEachFormOfEachKind) {
   using enum MirrorTunnel;
   const std::string syn = MirroredSyn();

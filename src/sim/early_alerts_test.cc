@@ -7,7 +7,7 @@
 #include "base/parallel.h"
 #include "base/time_format.h"
 #include "packet/make_packet.h"
-#include "packet/transit_sample.h"
+#include "packet/packet_marks.h"
 #include "query/compile.h"
 #include "sim/alert_checker.h"
 #include "sim/clients.h"
@@ -310,9 +310,9 @@ TEST_F(AlertsBeforeTheClose, IgnoreAWrongClockAndAnotherView) {
 TEST_F(AlertsBeforeTheClose, DoNotAddSwitchesThatHaveSeenTheSamePackets) {
   const auto sampled = [](bool same) {
     return OnDigests([same, next = std::make_shared<uint64_t>()](protocol::Digests& message) {
-      message.sample.emplace();
-      for (uint64_t i = 1; i <= 50; ++i)
-        message.sample->push_back(PacketMark{same ? i : ++*next, 60, 100}.Pack());
+      PacketMarks marks;
+      for (uint64_t i = 1; i <= 50; ++i) marks.by_port[0].push_back({same ? i : ++*next, 60, 100});
+      message.sample = marks.Pack();
     });
   };
   Run(false, sampled(false));

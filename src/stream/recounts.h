@@ -5,10 +5,12 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
+#include "packet/copy_evidence.h"
 #include "packet/packet.h"
 #include "protocol/messages.h"
 
@@ -25,7 +27,7 @@ class Recounts {
   std::vector<Span> LongSamplesOf(uint32_t switch_index) const;
   // What a long window's samples show is put down to its first window. Shorter results have samples
   // of their own, and so need not suffer for what was over before them.
-  void AddSample(Span span, uint32_t switch_index, std::vector<uint64_t> marks);
+  void AddSample(Span span, uint32_t switch_index, std::span<const uint64_t> marks);
 
   // A node sees only the windows that it pulls, so each switch keeps the last finding against it.
   std::optional<Window> Untold(uint32_t switch_index) const;
@@ -38,22 +40,26 @@ class Recounts {
 
  private:
   struct Samples {
-    std::map<uint32_t, std::vector<uint64_t>> by_switch;
-    bool judged = false;
-    uint64_t last_added = 0;  // Of `added_`.
+    std::map<uint32_t, PacketMarks> by_switch;
+    std::optional<CopyPoll> poll;  // Unset if out of date.
+    uint64_t last_added = 0;       // Of `added_`.
   };
   struct Finding {
     Window last = 0;
-    uint32_t entry = UINT32_MAX;  // A switch at which some of the packets entered, if known.
+    std::optional<CopyWay> way;  // Of some of the packets, if known.
     bool told = false;
     Window sampled_through = 0;  // The end of the latest sample here that has shown it.
   };
 
-  void Judge(Span windows, Samples& samples);
+  using Evidence = std::map<Window, CopyEvidence>;  // By the length of its spans.
+
+  void Judge(Span windows, Samples& samples, Evidence& evidence);
 
   const Nanos window_length_;
   std::map<Span, Samples> samples_;
   uint64_t added_ = 0;
+  uint64_t judged_ = 0;  // Of `added_`.
+  Evidence settled_;     // Of the samples that it no longer holds, to which no switch can add.
   std::map<uint32_t, Finding> found_;  // By switch.
 };
 

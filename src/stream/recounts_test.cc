@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/known_bug.h"
+#include "packet/protocols.h"
 #include "packet/transit_sample.h"
 
 namespace needlepoint::stream {
@@ -43,7 +44,7 @@ class RecountsTest : public testing::Test {
   std::set<uint32_t> Close() {
     ++window_;
     for (uint32_t s = 0; s < samples_.size(); ++s) {
-      recounts_.AddSample({window_, window_}, s, samples_[s].Marks());
+      recounts_.AddSample({window_, window_}, s, samples_[s].Marks().Pack());
       samples_[s] = {Mix(window_), {kCorePort}};
     }
     return recounts_.Since(window_);
@@ -60,7 +61,7 @@ class RecountsTest : public testing::Test {
         sums[s].Add(std::exchange(samples_[s], {Mix(window_), {kCorePort}}));
     }
     for (uint32_t s = 0; s < sums.size(); ++s)
-      recounts_.AddSample({first, window_}, s, sums[s].Marks());
+      recounts_.AddSample({first, window_}, s, sums[s].Marks().Pack());
     return recounts_.Since(first);
   }
 
@@ -171,31 +172,34 @@ TEST_F(RecountsTest, APulseInEachPartOfALongWindowIsNoTransit) {
 }
 
 TEST_F(RecountsTest, ShortWindowsDoNotDisplaceALongOneWhoseSamplesStillCome) {
-  recounts_.AddSample({0, 3}, 1, {1});
-  for (int i = 0; i < 100; ++i) Close();
+  recounts_.AddSample({0, 3}, 1, PacketMarks{{{0, {}}}}.Pack());
+  for (int i = 0; i < 100; ++i) {
+    for (const uint32_t s : {0, 1, 2}) Pass(s, s << 16 | 2, 0);
+    Close();
+  }
   EXPECT_THAT(recounts_.LongSamplesOf(1), testing::ElementsAre(Recounts::Span{0, 3}));
   EXPECT_THAT(recounts_.LongSamplesOf(0), testing::IsEmpty());
   EXPECT_FALSE(recounts_.HasSample({1, 1}, 1));
 }
 
-TEST_F(RecountsTest, KnownBugASmallBurstThroughAQueueIsFound) {
+TEST_F(RecountsTest, ASmallBurstThroughAQueueIsFound) {
   for (uint32_t i = 2; i < 14; ++i) {
     Pass(2, i, kSecond);
     Pass(0, i, kSecond + 20 * kMillisecond * i, 63);
   }
-  KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
+  EXPECT_THAT(Close(), testing::ElementsAre(0));
 }
 
-TEST_F(RecountsTest, KnownBugTransitThroughAQueueIsFoundBesideEqualPackets) {
+TEST_F(RecountsTest, TransitThroughAQueueIsFoundBesideEqualPackets) {
   for (uint32_t i = 2; i < 1'000; ++i) {
     Pass(2, i, i * kMillisecond);
     Pass(0, i, (i + i % 100) * kMillisecond, 63);
     Pass(2, 1 << 16 | i / 2, i * kMillisecond);
   }
-  KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
+  EXPECT_THAT(Close(), testing::ElementsAre(0));
 }
 
-TEST_F(RecountsTest, KnownBugTransitOfAHundredthOfASwitchsPacketsIsFound) {
+TEST_F(RecountsTest, KnownBugTransitOfAHundredthOfAPortsPacketsIsFoundAtOnce) {
   PassTraffic(100);
   KNOWN_BUG(EXPECT_THAT(Close(), testing::ElementsAre(0)));
 }

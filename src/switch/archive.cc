@@ -195,7 +195,13 @@ std::optional<program::Section> Archive::SectionFor(const program::Ask& ask) {
   emulator::Snapshot* const snapshot = SnapshotFor(ask);
   if (snapshot == nullptr) return program::Section{.state = program::Section::State::kUnknown};
   last_read_ = std::max(last_read_, ask.window);
-  return snapshot->Answer(ask);
+  std::optional<program::Section> section = snapshot->Answer(ask);
+  if (section && section->state == program::Section::State::kPartial && !section->sampled) {
+    const HeldLong* held = LongTableFor(ask);
+    if ((held != nullptr ? held->table.first : ask.window) >= steady_since_) section->steady = true;
+    if (held == nullptr) last_partial_ = std::max<std::optional<Window>>(last_partial_, ask.window);
+  }
+  return section;
 }
 
 const Archive::HeldLong* Archive::LongTableFor(const program::Ask& ask) const {

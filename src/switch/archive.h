@@ -51,6 +51,11 @@ class Archive {
     preview_ = {window, std::move(preview)};
   }
 
+  // The latest window for which a short table, not of samples, has given a partial answer.
+  std::optional<Window> last_partial() const { return last_partial_; }
+
+  // See program::Section::steady.
+  void SetSteadySince(Window window) { steady_since_ = window; }
   void SetLinkDownSince(std::optional<Window> window) { link_down_since_ = window; }
 
   // No window before this one will be added. Pulls for later ones wait.
@@ -124,6 +129,8 @@ class Archive {
   std::deque<uint64_t> line_;  // Arrivals. A timer is due for each, in this order.
   Window expected_ = std::numeric_limits<Window>::min();
   Window last_read_ = std::numeric_limits<Window>::min();
+  Window steady_since_ = kNever;
+  std::optional<Window> last_partial_;
   std::optional<Window> recounted_;
   std::optional<Window> link_down_since_;  // See protocol::Report.
   std::map<uint64_t, Waiting> waiting_;    // In the order of their arrival.

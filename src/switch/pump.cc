@@ -31,8 +31,8 @@ struct Pump::Shared {
     lost = dropped = shed = 0;
   }
 
-  void BeginSamples(std::optional<uint64_t> seed) {
-    samples.assign(seed ? lanes.size() : 0, {seed.value_or(0), core_ports});
+  void BeginSamples(std::optional<uint64_t> seed, const std::shared_ptr<CopyFilter>& filter) {
+    samples.assign(seed ? lanes.size() : 0, {seed.value_or(0), core_ports, filter});
     for (size_t i = 0; i < lanes.size(); ++i) lanes[i]->SampleInto(seed ? &samples[i] : nullptr);
   }
 
@@ -65,12 +65,14 @@ struct Pump::Shared {
     const uint64_t dropped_before = std::exchange(dropped, 0);
     uint64_t carried_over = 0;
     std::vector<std::string> down_links;
+    std::vector<std::string> doubts;
     for (const auto& lane : lanes) {
       carried_over += lane->CarriedOver();
       lost += lane->Lost();
       dropped += lane->Dropped() - lane->Shed();
       shed += lane->Shed();
       for (std::string& name : lane->DownLinks()) down_links.push_back(std::move(name));
+      for (std::string& doubt : lane->TakeDoubts()) doubts.push_back(std::move(doubt));
     }
     return {
         .status = status,
@@ -81,7 +83,8 @@ struct Pump::Shared {
         .carried_over = carried_over,
         .can_wait = std::ranges::all_of(lanes, &PacketSource::CanWait),
         .awaits_packets = status.ok() && std::ranges::any_of(lanes, &PacketSource::AwaitsPackets),
-        .down_links = std::move(down_links)};
+        .down_links = std::move(down_links),
+        .doubts = std::move(doubts)};
   }
 
   std::unique_ptr<emulator::Snapshot> Seal() {
@@ -196,7 +199,7 @@ void Pump::Prepare(Change change, std::optional<Opening> opening,
     if (!opening) return shared->plane->Prepare();
     if (opening->reopen) shared->Reopen();
     for (const auto& lane : shared->lanes) lane->SkipTo(opening->from);
-    shared->BeginSamples(opening->sample_seed);
+    shared->BeginSamples(opening->sample_seed, opening->copy_filter);
     shared->window = opening->window;
     if (shared->recorder) shared->recorder->Begin();
     shared->plane->Begin(opening->window);

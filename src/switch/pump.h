@@ -31,6 +31,7 @@ class Pump {
     Nanos from = 0;  // Earlier packets are discarded.
     bool reopen = false;
     std::optional<uint64_t> sample_seed;  // Without one, it takes no TransitSample.
+    std::shared_ptr<CopyFilter> copy_filter;
   };
   struct Slice {
     absl::Status status;          // After an error, each slice has it until the lanes are reopened.
@@ -42,7 +43,8 @@ class Pump {
     bool can_wait = false;        // All the lanes can.
     bool awaits_packets = false;  // The next slice may be run before its time.
     std::vector<std::string> down_links;
-    int crew = 1;  // In the end.
+    std::vector<std::string> doubts;  // See PacketSource.
+    int crew = 1;                     // In the end.
   };
 
   // Without a `plane`, it makes an emulator.

@@ -16,7 +16,8 @@ constexpr int64_t kPausingFraction = 20;
 constexpr size_t kMaxFocusMessages = 4'096;
 constexpr uint32_t kTransitSampleLevel = 2;
 constexpr uint32_t kDownLinkLevel = 3;
-constexpr uint32_t kLongSampleLevel = 3;
+constexpr uint32_t kMarksByPortLevel = 4;
+constexpr uint32_t kSteadySectionLevel = 4;
 
 bool CountsRepeats(const Config& config) {
   const auto common = config.captures.find(kEveryCapture);
@@ -100,6 +101,11 @@ void SwitchNode::MoveTo(Window window) {
 }
 
 void SwitchNode::MarkGap(Window through) {
+  changed_through_ = std::max(changed_through_, through);
+  MarkLinksGap(through);
+}
+
+void SwitchNode::MarkLinksGap(Window through) {
   gap_through_ = std::max(gap_through_, through);
   counting_since_ = cluster_.unpaced ? StartOf(through + 1) : environment_.Now();
 }
@@ -110,13 +116,15 @@ void SwitchNode::NoteDrops(const Pump::Slice& slice) {
   plans_.AddDropped(slice.dropped + slice.shed);
   dropped_through_[WindowAt(clock_)] += slice.dropped;
   dropped_through_[window_] += slice.shed;
+  if (slice.shed > 0) changed_through_ = std::max(changed_through_, window_);
   const Window oldest = std::min(window_, WindowAt(clock_)) - WindowAt(kLongestQueryWindow);
   dropped_through_.erase(dropped_through_.begin(), dropped_through_.lower_bound(oldest));
 }
 
 void SwitchNode::NoteDownLinks(const std::vector<std::string>& names) {
-  std::erase_if(down_since_,
-                [&](const auto& link) { return std::ranges::count(names, link.first) == 0; });
+  const auto is_back = [&](const auto& link) { return std::ranges::count(names, link.first) == 0; };
+  if (std::erase_if(down_since_, is_back) > 0)
+    changed_through_ = std::max(changed_through_, window_);
   std::optional<Window> latest;
   for (const std::string& name : names) {
     Window& since = down_since_.try_emplace(name, window_).first->second;
@@ -125,6 +133,48 @@ void SwitchNode::NoteDownLinks(const std::vector<std::string>& names) {
   }
   const bool may_tell = offered_ && offered_->members.level >= kDownLinkLevel;
   archive_.SetLinkDownSince(may_tell ? latest : std::nullopt);
+}
+
+void SwitchNode::NoteFailure(const absl::Status& status) {
+  const std::string cause(status.message());
+  if (std::exchange(last_read_, status) != status) {
+    status.ok() ? spdlog::info("reading packets again")
+                : spdlog::error("cannot read packets: {}", cause);
+  }
+  if (status.ok()) return;
+  doubts_.Note(cause, window_);
+  status_.Update(status);
+  must_reopen_ = pump_.CanReopen();
+  if (IsMiscount(status)) spoiled_through_ = std::max(spoiled_through_, window_);
+}
+
+// In a window that lacks no packet, a table is partial only if it could not read some.
+void SwitchNode::NoteCutFrames(bool is_complete) {
+  if (clock_watch_ && last_complete_ == window_ - 1 && archive_.last_partial() == last_complete_) {
+    doubts_.Note(
+        "its mirror cuts frames, or has unreadable ones, where a query reads them, as in the "
+        "payload. Other queries are exact, so change the mirror or that query, and drain nothing",
+        window_);
+  }
+  if (is_complete) last_complete_ = window_;
+}
+
+void SwitchNode::NoteCopies(const TransitSample& sample) {
+  const bool has_counted = doubled_mirror_.Close(sample);
+  if (const std::optional<std::string> problem = doubled_mirror_.Problem()) {
+    if (has_counted) spdlog::warn("results are degraded: {}", *problem);
+    doubts_.Note(*problem, window_, /*urgent=*/true);
+  }
+  if (has_counted) {
+    spoiled_through_ = std::max(spoiled_through_, window_);
+    MarkGap(window_);
+  }
+  if (sample.left_out() > 0) MarkLinksGap(window_);
+}
+
+std::vector<uint64_t> SwitchNode::MarksOf(const TransitSample& sample) const {
+  const bool may_send = offered_ && offered_->members.level >= kMarksByPortLevel;
+  return may_send ? sample.CountedMarks().Pack() : std::vector<uint64_t>();
 }
 
 uint64_t SwitchNode::MostDropped(Window first) const {
@@ -156,8 +206,7 @@ std::vector<protocol::LongSample> SwitchNode::AddToLongSamples(const TransitSamp
     const protocol::WindowSpan span{period.FirstOf(window_), period.LastOf(window_)};
     TransitSample& so_far = long_samples_.try_emplace(span, TransitSample(0, {})).first->second;
     so_far.Add(sample);
-    if (span.last == window_ && offered_ && offered_->members.level >= kLongSampleLevel)
-      ended.push_back({span, so_far.Marks()});
+    if (span.last == window_) ended.push_back({span, MarksOf(so_far)});
   }
   return ended;
 }
@@ -179,6 +228,7 @@ void SwitchNode::Begin(Nanos from, const std::shared_ptr<const plan::Plan>& plan
   if (plan && plan->members.level >= kTransitSampleLevel && !CountsRepeats(cluster_.config) &&
       plan::InService(plan->drains, plan->members, index_).Serves(window_))
     opening.sample_seed = program::SampleSeed(plan->program.secret, window_);
+  opening.copy_filter = doubled_mirror_.filter();
   if (from > StartOf(window_) || opening.reopen) MarkGap(window_);
   open_ = {from, packets()};
   Prepare(window_, plan, opening);
@@ -223,16 +273,11 @@ void SwitchNode::Run(Nanos until, int crew) {
         NoteDrops(slice);
         if (slice.status.ok()) NoteDownLinks(slice.down_links);
         // What was lost may be of any time up to now.
-        if (slice.lost_packets || !slice.status.ok()) {
-          MarkGap(cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_)));
-        }
-        if (!slice.status.ok()) {
-          if (status_.ok())
-            spdlog::error("cannot read packets: {}", std::string(slice.status.message()));
-          status_.Update(slice.status);
-          must_reopen_ = pump_.CanReopen();
-          if (IsMiscount(slice.status)) spoiled_through_ = std::max(spoiled_through_, window_);
-        }
+        const Window latest = cluster_.unpaced ? window_ : std::max(window_, WindowAt(clock_));
+        if (slice.lost_packets) MarkLinksGap(latest);
+        if (!slice.status.ok()) MarkGap(latest);
+        NoteFailure(slice.status);
+        for (const std::string& doubt : slice.doubts) doubts_.Note(doubt, window_);
         const Nanos span = slice.until - std::exchange(open_->read_until, slice.until);
         if (!awaits && slice.shed == 0)
           catch_up_.NoteSlice(span, (environment_.Steady() - began) * slice.crew / pump_.workers());
@@ -252,6 +297,7 @@ Nanos SwitchNode::PreviewTime() const {
 
 void SwitchNode::Peek() {
   open_->previewed = true;
+  if (doubled_mirror_.HasCounted(pump_.SampledPackets())) return Step();
   pump_.Peek([this](std::unique_ptr<emulator::Preview> preview) {
     // With no clock, stream nodes could read what a slow switch would have only after the close.
     if (!cluster_.unpaced || PreviewTime() + DelayOf(window_) < StartOf(window_ + 1))
@@ -275,7 +321,11 @@ void SwitchNode::SendDigests() {
         protocol::Digests message{window_, clock_};
         for (auto& [node, digests] : digests_.Choose(
                  std::move(by_ask), {window_, progress, clock_, environment_.Steady()})) {
-          if (!message.sample) message.sample = pump_.SampledPackets().Marks();
+          if (!message.sample) {
+            const TransitSample sample = pump_.SampledPackets();
+            if (doubled_mirror_.HasCounted(sample)) break;
+            message.sample = MarksOf(sample);
+          }
           if (message.sample->empty()) message.sample.reset();
           message.digests = std::move(digests);
           environment_.Send({protocol::Role::kStream, node}, message);
@@ -315,36 +365,41 @@ void SwitchNode::Seal() {
   const bool moved_away = offered_ && HasMovedAway(offered_->members);
   // Long tables lack nothing of a window that they have left out.
   if (moved_away && running_.self.Serves(window_)) MarkGap(window_);
-  pump_.Seal(
-      [this, moved_away, swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
-        const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
-        if (!whole || moved_away) sealed->MarkPartial();
-        if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
-        MarkLongTables(*sealed, whole);
-        if (!cluster_.unpaced) NoteSeal(swapped, whole);
-        const TransitSample sample = pump_.SampledPackets();
-        std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
-        if (window_ > spoiled_through_) {
-          if (recorder_ && !moved_away && running_.self.Serves(window_))
-            recorder_->Keep(window_, whole && MostDropped(window_) == 0);
-          archive_.Add(window_,
-                       {std::move(sealed), running_.plan_from, counting_since_, sample.Marks(),
-                        std::move(long_samples)},
-                       swapped, cluster_.unpaced ? 0 : running_.read_time);
-        }
-        const bool packets_can_wait = open_->can_wait && !cluster_.unpaced;
-        open_.reset();
-        const Nanos late = environment_.Now() - DelayOf(window_) - StartOf(window_ + 1);
-        MoveTo(window_ + 1);
-        if (cluster_.unpaced && window_ > allowed_) {
-          environment_.Send(conductor_, protocol::Done{allowed_, packets()});
-        }
-        // The first answers then have the CPU to themselves, unless the switch has no time to
-        // spare.
-        const Nanos pause =
-            std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
-        packets_can_wait ? StepAfter(std::clamp<Nanos>(pause - late, 0, pause)) : Step();
-      });
+  pump_.Seal([this, moved_away,
+              swapped = environment_.Now()](std::unique_ptr<emulator::Snapshot> sealed) {
+    const TransitSample sample = pump_.SampledPackets();
+    NoteCopies(sample);
+    const bool tells = clock_watch_ && offered_ && offered_->members.level >= kSteadySectionLevel;
+    archive_.SetSteadySince(tells && !moved_away ? changed_through_ + 1 : kNever);
+    const bool whole = window_ > gap_through_ && open_->read_until == StartOf(window_ + 1);
+    if (!whole || moved_away) sealed->MarkPartial();
+    if (const uint64_t dropped = MostDropped(window_)) sealed->MarkDropped(dropped);
+    MarkLongTables(*sealed, whole);
+    NoteCutFrames(whole && !moved_away && MostDropped(window_) == 0);
+    doubts_.Close(window_);
+    if (!cluster_.unpaced) NoteSeal(swapped, whole);
+    std::vector<protocol::LongSample> long_samples = AddToLongSamples(sample);
+    if (window_ > spoiled_through_) {
+      if (recorder_ && !moved_away && running_.self.Serves(window_))
+        recorder_->Keep(window_, whole && MostDropped(window_) == 0);
+      archive_.Add(window_,
+                   {std::move(sealed), running_.plan_from, counting_since_, MarksOf(sample),
+                    std::move(long_samples)},
+                   swapped, cluster_.unpaced ? 0 : running_.read_time);
+    }
+    const bool packets_can_wait = open_->can_wait && !cluster_.unpaced;
+    open_.reset();
+    const Nanos late = environment_.Now() - DelayOf(window_) - StartOf(window_ + 1);
+    MoveTo(window_ + 1);
+    if (cluster_.unpaced && window_ > allowed_) {
+      environment_.Send(conductor_, protocol::Done{allowed_, packets()});
+    }
+    // The first answers then have the CPU to themselves, unless the switch has no time to
+    // spare.
+    const Nanos pause =
+        std::min(running_.read_time, cluster_.config.window_length / kPausingFraction);
+    packets_can_wait ? StepAfter(std::clamp<Nanos>(pause - late, 0, pause)) : Step();
+  });
 }
 
 }  // namespace needlepoint::switches

@@ -8,10 +8,12 @@
 #include <optional>
 #include <set>
 
+#include "packet/doubled_mirror.h"
 #include "switch/archive.h"
 #include "switch/catch_up.h"
 #include "switch/clock_watch.h"
 #include "switch/digest_agent.h"
+#include "switch/lasting_doubts.h"
 #include "switch/plan_subscriber.h"
 #include "switch/pump.h"
 
@@ -67,6 +69,11 @@ class SwitchNode : public runtime::Node {
 
   // The first error in reading packets, if there was one.
   const absl::Status& status() const { return status_; }
+
+  // For a person: why its results have been degraded, as far as it knows.
+  std::vector<std::string> Problems() const {
+    return doubts_.Problems(cluster_.topology.switches[index_].name);
+  }
 
   // For a node that is to be replaced. `share` gets the focus so far, and all that comes until it
   // is set to null. None of the node's offloaded work may be running when it is given.
@@ -131,6 +138,12 @@ class SwitchNode : public runtime::Node {
   bool ShouldRewind(Nanos now) const;
   void MoveTo(Window window);
   void MarkGap(Window through);
+  // Unlike other gaps, one that its links report may be the same in each window.
+  void MarkLinksGap(Window through);
+  void NoteFailure(const absl::Status& status);
+  void NoteCutFrames(bool is_complete);
+  void NoteCopies(const TransitSample& sample);
+  std::vector<uint64_t> MarksOf(const TransitSample& sample) const;
   void NoteDrops(const Pump::Slice& slice);
   void NoteDownLinks(const std::vector<std::string>& names);
   uint64_t MostDropped(Window first) const;  // From that window up to the open one.
@@ -170,6 +183,10 @@ class SwitchNode : public runtime::Node {
   std::map<Window, uint64_t> dropped_through_;  // Packets, by the last window that they may be of.
   std::map<std::string, Window> down_since_;    // By link.
   std::map<protocol::WindowSpan, TransitSample> long_samples_;  // Of the open long windows.
+  Window changed_through_ = kBeforeAll;  // Later windows have had the same links, without a break.
+  Window last_complete_ = kBeforeAll;
+  DoubledMirror doubled_mirror_{cluster_.config.window_length};
+  LastingDoubts doubts_;
   std::optional<ClockWatch> clock_watch_;
   Nanos counting_since_ = 0;
   Nanos clock_ = 0;  // As last seen.
@@ -177,6 +194,7 @@ class SwitchNode : public runtime::Node {
   bool must_reopen_ = false;
   bool idle_ = false;  // No call of Step is due.
   absl::Status status_;
+  absl::Status last_read_;
 
   std::shared_ptr<const plan::Plan> offered_;  // To the data plane, which may have refused it.
   Installed installed_;                        // The last that it took.

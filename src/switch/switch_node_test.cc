@@ -5,6 +5,7 @@
 
 #include "emulator/test_programs.h"
 #include "packet/memory_source.h"
+#include "packet/test_packets.h"
 #include "program/periods.h"
 #include "runtime/virtual_time.h"
 #include "store/memory_store.h"
@@ -34,6 +35,7 @@ struct Faults {
   int reads = 0;
   TransitSample* sample = nullptr;
   std::vector<std::string> down_links;
+  std::vector<std::string> doubts;
 };
 
 class FaultySource : public PacketSource {
@@ -51,7 +53,8 @@ class FaultySource : public PacketSource {
     return faults_.error.ok() ? source_->Read(until, batch) : faults_.error;
   }
   void SampleInto(TransitSample* sample) override { faults_.sample = sample; }
-  uint64_t Lost() override { return faults_.lost; }
+  uint64_t Lost() override { return faults_.lost += faults_.doubts.size(); }
+  std::vector<std::string> TakeDoubts() override { return faults_.doubts; }
   std::vector<std::string> DownLinks() const override { return faults_.down_links; }
   uint64_t Dropped() const override { return faults_.dropped; }
   uint64_t Shed() const override { return faults_.shed; }
@@ -220,6 +223,43 @@ TEST_F(SwitchNodeTest, ReportsItsLatestLinkToFailFromLevel3On) {
   EXPECT_EQ(reported(7, {}), std::nullopt);
 }
 
+TEST_F(SwitchNodeTest, SaysWhyAndSinceWhenItLacksTheSamePartOfEachWindow) {
+  members_.level = 4;
+  live_ = true;
+  Publish(0);
+  Start();
+  RunTo(1.5);
+  faults_.doubts = {"a is down", "b is down"};
+  faults_.down_links = {"a", "b"};
+  RunTo(2.5);
+  EXPECT_THAT(node_->Problems(), testing::IsEmpty());
+  RunTo(4.5);
+  EXPECT_TRUE(Read(2).steady && Read(3).steady);
+  faults_.doubts.pop_back();
+  faults_.down_links.pop_back();
+  RunTo(6.5);
+  EXPECT_FALSE(Read(4).steady);
+  EXPECT_TRUE(Read(5).steady);
+  EXPECT_THAT(node_->Problems(),
+              testing::ElementsAre(testing::EndsWith(fmt::format("{}: a is down.", kFirst + 1))));
+}
+
+TEST_F(SwitchNodeTest, GivesNoCountOfAWindowThatHasCountedCopies) {
+  members_.level = 4;
+  Publish(0);
+  Start();
+  for (const double at : {1.5, 2.5}) {
+    RunTo(at);
+    for (uint32_t i = 0; i < 100; ++i)
+      faults_.sample->Add(time_.Now(), FrameOf(NumberedPacket(2 + i / 2, false).Bytes()));
+  }
+  RunTo(3.5);
+  EXPECT_THAT(node_->Problems(), testing::ElementsAre(testing::HasSubstr("shows packets twice")));
+  RunTo(4.5);
+  EXPECT_EQ(States(0, 3), "CUPC");
+  EXPECT_THAT(node_->Problems(), testing::IsEmpty());
+}
+
 // View 0 counts for four windows at a time, and is kept for another four.
 class LongTableSwitchTest : public SwitchNodeTest {
  protected:
@@ -285,7 +325,7 @@ TEST_F(LongTableSwitchTest, OutlivesItsWindowsSnapshotForPrevious) {
 }
 
 TEST_F(LongTableSwitchTest, ComesWithASampleOfAllItsWindowsUnlessTheNodeHasThat) {
-  members_.level = 3;
+  members_.level = 4;
   PublishLong(0);
   Start();
   const std::string frame = absl::HexStringToBytes(
@@ -307,7 +347,8 @@ TEST_F(LongTableSwitchTest, ComesWithASampleOfAllItsWindowsUnlessTheNodeHasThat)
     std::string text;
     const auto& samples = std::get<protocol::Report>(sent_.back()).long_samples;
     for (const auto& [span, marks] : samples.value_or(std::vector<protocol::LongSample>()))
-      text += fmt::format("{}-{}:{} ", span.first - kFirst, span.last - kFirst, marks.size());
+      text += fmt::format("{}-{}:{} ", span.first - kFirst, span.last - kFirst,
+                          PacketMarks::Unpack(marks).value().by_port.at(0).size());
     return text;
   };
   EXPECT_EQ(sizes(0, {}), "4-7:1 0-3:2 ");

@@ -26,7 +26,8 @@ bool KeyedReader::IsCrowded(const CellRecord& cell) const {
 
 class KeyedReader::RowMaker {
  public:
-  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, Assume assume, uint64_t missed)
+  RowMaker(const KeyedReader& reader, const bounds::Leaf& leaf, Assume assume, uint64_t missed,
+           bool adds_up = false)
       : reader_(reader),
         ledger_(reader.ledger_),
         tally_(ledger_.tally()),
@@ -36,6 +37,7 @@ class KeyedReader::RowMaker {
         missed_(tally_.AnyOf(missed)),
         keyless_(map_.table().keys.empty()),
         steers_(assume == Assume::kEstimates),
+        adds_up_(adds_up),
         takes_least_(assume == Assume::kLeast),
         widens_(reader.sampled_.HasEstimates() && (!steers_ || reader.sampled_quiet_)) {
     if (!bag_) relation_.key = bounds::FirstColumns(map_.table().keys.size());
@@ -103,7 +105,20 @@ class KeyedReader::RowMaker {
     return steering;
   }
 
-  bounds::Cells Values(Estimate estimate, int shift, const KeyRecord* key = nullptr) const {
+  bounds::Cells Values(const Estimate& estimate, int shift, const KeyRecord* key = nullptr) const {
+    bounds::Cells values = Bounds(estimate, shift, key);
+    if (!adds_up_) return values;
+    const Counts sampled = key != nullptr ? reader_.EstimatedOf(*key) : tally_.none();
+    for (size_t i = 0; i < sampled.size(); ++i) {
+      const bool adds = Adds(map_.table().measures[i]);
+      if (adds) values[i] = tally_.BoundOf(estimate, i);
+      const auto part = static_cast<int64_t>(adds ? sampled[i] : 0);
+      values.push_back(bounds::Bound::Between(part, part));
+    }
+    return values;
+  }
+
+  bounds::Cells Bounds(Estimate estimate, int shift, const KeyRecord* key) const {
     if (widens_) estimate = WithSamplingError(estimate, key);
     // A distinct count is in samples, and missed packets are not.
     if (blind_ || (missed_[0] > 0 && !ledger_.IsDistinct())) tally_.Add(estimate.unseen, missed_);
@@ -170,7 +185,7 @@ class KeyedReader::RowMaker {
       return row;
     }
     for (const bounds::Bound& value : values) row.cells.push_back(value);
-    row.most = values[0].high() > 0 ? 1 : 0;
+    row.most = values[0].high() > 0 || adds_up_ ? 1 : 0;
     row.fewest = occurs ? row.most : 0;
     return row;
   }
@@ -198,7 +213,7 @@ class KeyedReader::RowMaker {
     // It also stands for the keys that were cleared, which can have the whole of the quiet bound.
     if (!values.empty() && ledger_.IsDistinct() && reader_.allowance_ > 0)
       values[0].Widen(bounds::Bound::Between(1, reader_.quiet_.value_or(1) + MissedElements()));
-    if (values.empty() || values[0].high() == 0) return;
+    if (values.empty() || (values[0].high() == 0 && !adds_up_)) return;
     const PrefixBounds::Patterns all = map_.Patterns(reader_.slices(), MostPatterns());
     AddRows(narrows ? InDoubt(all) : all, values, {reader_.About(Doubt::About::kRemainder).Pack()});
   }
@@ -222,6 +237,7 @@ class KeyedReader::RowMaker {
   const Counts missed_;  // The most that any key can have in packets that no switch counted.
   const bool keyless_;
   const bool steers_;
+  const bool adds_up_;
   const bool takes_least_;
   const bool widens_;
   std::map<uint32_t, Crowd> crowds_;
@@ -233,6 +249,10 @@ bounds::Relation KeyedReader::Rows(const bounds::Leaf& leaf, Assume assume) {
   crowds_.clear();
   crowd_remedies_.clear();
   return RowMaker(*this, leaf, assume, MostMissed(assume)).Run(crowds_);
+}
+
+bounds::Relation KeyedReader::RowsToAddUp(const bounds::Leaf& leaf, Assume assume) {
+  return RowMaker(*this, leaf, assume, MostMissed(assume), /*adds_up=*/true).Run(crowds_);
 }
 
 }  // namespace needlepoint::fetch

@@ -21,6 +21,24 @@ void KeyedReader::AllowForSampling() {
   SetQuiet(style_.quiet);
 }
 
+bounds::Bound KeyedReader::WidenSum(const bounds::Bound& sum, const bounds::Bound& sampled,
+                                    size_t measure, Assume assume) const {
+  const Tally& tally = ledger_.tally();
+  const auto within = [&](int64_t value) {
+    return std::min<uint64_t>(std::max<int64_t>(value, 0), tally.unknown()[measure]);
+  };
+  Estimate estimate{tally.none(), tally.none()};
+  Counts estimated = tally.none();
+  estimate.seen[measure] = within(sum.low());
+  estimate.unseen[measure] = within(sum.high()) - estimate.seen[measure];
+  estimated[measure] = sampled.high();
+  Estimate wide = sampled_.Widen(estimate, estimated, tally, /*of_many_keys=*/true);
+  if (assume == Assume::kLeast) wide.unseen = estimate.unseen;
+  if (const uint64_t missed = MostMissed(assume); missed > 0)
+    tally.Add(wide.unseen, tally.AnyOf(missed));
+  return tally.BoundOf(wide, measure);
+}
+
 Counts KeyedReader::EstimatedOf(const KeyRecord& key) const {
   const Tally& tally = ledger_.tally();
   Counts estimated = tally.none();

@@ -298,8 +298,7 @@ class Run : public QueryRun {
     std::span<const bounds::Relation> earlier;
     if (setup_.earlier) earlier = setup_.earlier->rows;
     if (PastIsInDoubt() && assume != Assume::kNothing) earlier = setup_.earlier->known;
-    bounds::Relation answer =
-        bounds::Evaluate(query_.steps, readers_.Leaves(assume), work, earlier);
+    bounds::Relation answer = readers_.Answer(assume, work, earlier);
     extra_work_ += work.extra();
     return answer;
   }

@@ -21,6 +21,9 @@ class ReaderSet {
   const std::vector<std::unique_ptr<Reader>>& all() const { return readers_; }
 
   std::vector<bounds::Relation> Leaves(Assume assume);
+  // The query's steps over those.
+  bounds::Relation Answer(Assume assume, bounds::Work& work,
+                          std::span<const bounds::Relation> earlier);
   std::vector<bounds::Relation> Extrapolated() const;  // For the sampling baseline.
   std::vector<uint32_t> Missing() const;
   std::vector<uint32_t> Partial() const;  // Those of them that reported some packets.

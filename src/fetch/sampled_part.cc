@@ -44,7 +44,8 @@ void SampledPart::Absorb(uint32_t s, const program::Sampled& sampled) {
 const SampledPart::Totals& SampledPart::totals() const {
   if (totals_) return *totals_;
   const size_t measures = table_.measures.size();
-  Totals all{.undated = std::vector<int64_t>(measures)};
+  Totals all{.undated = std::vector<int64_t>(measures),
+             .all_undated = std::vector<int64_t>(measures)};
   int64_t one_in = 1;
   int64_t packets = 0;
   for (const std::optional<program::Sampled>& one : by_switch_) {
@@ -53,8 +54,12 @@ const SampledPart::Totals& SampledPart::totals() const {
     packets = AtMostMaxSum(bounds::Wide{packets} + one->packets + one->lost);
     all.lost = AtMostMaxSum(bounds::Wide{all.lost} + one->lost);
     all.longest = std::max(all.longest, one->longest);
-    for (size_t i = 0; i < std::min(measures, one->undated.size()); ++i)
+    for (size_t i = 0; i < std::min(measures, one->undated.size()); ++i) {
       all.undated[i] = AtMostMaxSum(bounds::Wide{all.undated[i]} + one->undated[i]);
+      const bool has_sum = measures + i < one->undated.size();  // Release 0.8.0 gives none.
+      all.all_undated[i] = AtMostMaxSum(bounds::Wide{all.all_undated[i]} +
+                                        (has_sum ? one->undated[measures + i] : bounds::kMaxSum));
+    }
   }
   const double chance = ChanceOfLeaf(run_) / static_cast<double>(measures);
   for (const program::Measure& measure : table_.measures) {
@@ -65,12 +70,13 @@ const SampledPart::Totals& SampledPart::totals() const {
 }
 
 // A packet that is longer than any sample is rare, or it would have been sampled.
-int64_t SampledPart::Most(int64_t estimate, size_t measure) const {
+int64_t SampledPart::Most(int64_t estimate, size_t measure, bool of_many_keys) const {
   const Totals& all = totals();
   const bounds::SampledBounds& bounds = all.bounds[measure];
+  const int64_t undated = (of_many_keys ? all.all_undated : all.undated)[measure];
   const auto with_each_up_to = [&](int64_t each) {
     return bounds.Most(
-        AtMostMaxSum(bounds::Wide{all.lost} * each + estimate + all.undated[measure]), each);
+        AtMostMaxSum(bounds::Wide{all.lost} * each + estimate + undated), each);
   };
   const uint32_t rung = RungOver(all.longest);
   const int64_t usual = MostInAPacket(table_.measures[measure], rung);
@@ -84,7 +90,7 @@ int64_t SampledPart::Most(int64_t estimate, size_t measure) const {
 
 // What is unseen is taken to be an estimate too, which allows for more than if it were exact.
 Estimate SampledPart::Widen(const Estimate& estimate, const Counts& estimated,
-                            const Tally& tally) const {
+                            const Tally& tally, bool of_many_keys) const {
   Estimate wide{estimate.seen, tally.unknown()};
   for (size_t i = 0; i < wide.seen.size(); ++i) {
     if (!Adds(table_.measures[i])) continue;
@@ -92,7 +98,7 @@ Estimate SampledPart::Widen(const Estimate& estimate, const Counts& estimated,
     const int64_t each = MostInAPacket(table_.measures[i], RungOver(totals().longest));
     const int64_t fewest = totals().bounds[i].Fewest(sampled, each);
     wide.seen[i] -= sampled - fewest;
-    const int64_t most = Most(AtMostMaxSum(bounds::Wide{sampled} + estimate.unseen[i]), i);
+    const int64_t most = Most(AtMostMaxSum(bounds::Wide{sampled} + estimate.unseen[i]), i, of_many_keys);
     if (estimate.seen[i] < tally.unknown()[i])
       wide.unseen[i] = std::min<uint64_t>(most - fewest, wide.unseen[i]);
   }

@@ -27,7 +27,8 @@ class SampledPart {
 
   // These need HasEstimates.
   // `estimated` is the part of `seen` that came from sampled switches.
-  Estimate Widen(const Estimate& estimate, const Counts& estimated, const Tally& tally) const;
+  Estimate Widen(const Estimate& estimate, const Counts& estimated, const Tally& tally,
+                 bool of_many_keys = false) const;
   // The largest estimate that proves a key to have at most `bound`, if there is one.
   std::optional<int64_t> Proving(int64_t bound, size_t measure) const;
 
@@ -35,12 +36,13 @@ class SampledPart {
   struct Totals {
     int64_t lost = 0;
     uint32_t longest = 0;
-    std::vector<int64_t> undated;  // By measure, like the next.
+    std::vector<int64_t> undated;  // By measure, like the next two.
+    std::vector<int64_t> all_undated;
     std::vector<bounds::SampledBounds> bounds;
   };
 
   const Totals& totals() const;
-  int64_t Most(int64_t estimate, size_t measure) const;
+  int64_t Most(int64_t estimate, size_t measure, bool of_many_keys = false) const;
 
   const RunSetup& run_;
   const program::Table& table_;

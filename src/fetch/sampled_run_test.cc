@@ -1,4 +1,5 @@
 // Runs that read sampled switches beside exact ones.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -192,6 +193,31 @@ TEST_F(SampledRunTest, KnownBugPacketsThatPassTwoRoutersCountOnce) {
   Install(20'000);
   // Both sample the same 15,000 packets, as no core port is listed.
   KNOWN_BUG(EXPECT_TRUE(Answer({{0, 15'000}}).rows.empty()));
+}
+
+TEST_F(SampledRunTest, ASumOfManyKeysIsAsNarrowAsOneKey) {
+  Install(0, "", {.cells = 4'096, .spill_quota = 10'000});
+  auto query = std::make_shared<bounds::SplitQuery>(bounds::SplitAtReduces(
+      "packets | reduce n = count(), bytes = sum(frame.len) by ip.dst"
+      " | reduce n = sum(n) by net = prefix(ip.dst, 24)"));
+  query->leaves[0].view = query->leaves[0].tap = 1;
+  setup_.layouts[0].query = query;
+  std::vector<Host> hosts(256, {10, 500});
+  hosts.push_back({.exact = 50});
+  for (size_t host = 0; host < 100; ++host) told_.undated.push_back({PacketTo(host), kOneIn});
+  const query::Result result = Answer(hosts);
+  for (const int64_t undated : {0, 20'000}) {
+    const query::Result truth{.window = result.window, .columns = result.columns,
+                              .rows = {{Prefix::V4(0x0a000000, 24), 256 * 1'020 + undated},
+                                       {Prefix::V4(0x0a000100, 24), 100},
+                                       {Prefix::V4(0x0a000200, 24), 1'000}}};
+    EXPECT_EQ(reference::FindFault(result, truth), std::nullopt);
+  }
+  EXPECT_THAT(result.rows, testing::Contains(query::Row{Prefix::V4(0x0a000100, 24), 100}));
+  for (const query::Affected& entry : result.affected) {
+    const query::Range& range = entry.bounds.at("n");
+    EXPECT_LT(range.high.value_or(kNever) - range.low.value(), 100'000);
+  }
 }
 
 TEST_F(SampledRunTest, AResultSaysHowManyWindowsAwaitCounters) {

@@ -228,7 +228,7 @@ struct Sampled {
   uint64_t packets = 0;  // In the window, of any view.
   uint64_t lost = 0;     // That the samples which never came stand for.
   // By measure: the most that one key has in samples that may be of this window or of a neighbour.
-  // Neither counts them.
+  // Neither counts them. Then, by measure again, what all keys have in those together.
   Counts undated;
   uint32_t longest = 0;  // Of any sample's lengths.
   bool checked = false;  // The ports' counters agree with the samples of the whole window.

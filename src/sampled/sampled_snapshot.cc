@@ -141,14 +141,16 @@ const program::Counts& SampledSnapshot::UndatedIn(const program::View& view) {
         by_key[table.region_keys.empty() ? program::PackKey(table.keys, *kBatch, 0)
                                          : program::Key()];
     sums.resize(table.measures.size());
-    most.resize(sums.size());
+    most.resize(2 * sums.size());
     for (size_t i = 0; i < sums.size(); ++i) {
       const program::Measure& measure = table.measures[i];
       if (!Adds(measure)) continue;
       const uint64_t value = measure.fold == query::Fold::kCount
                                  ? 1
                                  : packet.Bits(measure.operand.field) & measure.operand.mask;
-      sums[i] += std::max<uint64_t>(value, measure.floor) * one_in;
+      const uint64_t estimate = std::max<uint64_t>(value, measure.floor) * one_in;
+      sums[i] += estimate;
+      most[sums.size() + i] += estimate;
       most[i] = std::max(most[i], sums[i]);
     }
   }

@@ -45,7 +45,7 @@ class KeyedReader : public Reader {
   // keyed_rows.cc
   bounds::Relation Rows(const bounds::Leaf& leaf, Assume assume) override;
   // The same, but counts and sums are estimates, and a further column for each measure has the part
-  // that sampled switches gave. WidenSum bounds a sum of those. See sampled_groups.h.
+  // that sampled switches gave. WidenSum bounds a sum of those. See sampled_groups.cc.
   bounds::Relation RowsToAddUp(const bounds::Leaf& leaf, Assume assume);
   bounds::Bound WidenSum(const bounds::Bound& sum, const bounds::Bound& sampled, size_t measure,
                          Assume assume) const;

@@ -8,8 +8,6 @@
 #include "bounds/totals.h"
 #include "bounds/work.h"
 #include "fetch/mirror_reader.h"
-#include "fetch/sampled_groups.h"
-#include "bounds/operators.h"
 #include "fetch/origins.h"
 #include "fetch/parts.h"
 #include "split/lineage.h"
@@ -215,18 +213,6 @@ std::vector<bounds::Relation> ReaderSet::Leaves(Assume assume) {
   }
   bounds::LimitTotals(query_, leaves);
   return leaves;
-}
-
-bounds::Relation ReaderSet::Answer(Assume assume, bounds::Work& work,
-                                   std::span<const bounds::Relation> earlier) {
-  std::vector<bounds::Relation> leaves = Leaves(assume);
-  std::optional<std::vector<query::Step>> steps;
-  for (uint32_t leaf = 0; leaf < readers_of_.size(); ++leaf) {
-    if (readers_of_[leaf].size() != 1 || unplanned_[leaf]) continue;
-    if (auto* reader = dynamic_cast<KeyedReader*>(readers_of_[leaf][0]))
-      AddUpSampledGroups(query_, leaf, *reader, assume, steps, leaves, work);
-  }
-  return bounds::Evaluate(steps ? *steps : query_.steps, std::move(leaves), work, earlier);
 }
 
 std::vector<bounds::Relation> ReaderSet::Extrapolated() const {

@@ -21,7 +21,7 @@ class ReaderSet {
   const std::vector<std::unique_ptr<Reader>>& all() const { return readers_; }
 
   std::vector<bounds::Relation> Leaves(Assume assume);
-  // The query's steps over those.
+  // The query's steps over those. See sampled_groups.cc.
   bounds::Relation Answer(Assume assume, bounds::Work& work,
                           std::span<const bounds::Relation> earlier);
   std::vector<bounds::Relation> Extrapolated() const;  // For the sampling baseline.

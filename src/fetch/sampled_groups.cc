@@ -1,6 +1,12 @@
-#include "fetch/sampled_groups.h"
+// A step that adds a leaf's keys up into groups, as a count by a looked-up column does.
+//
+// Any number of keys may have had no sample, so their bounds have no finite sum. But a group's sum of
+// estimates is an estimate like a key's. So such a step runs on the estimates, and is widened once.
+#include <optional>
 
 #include "bounds/operators.h"
+#include "fetch/keyed_reader.h"
+#include "fetch/reader_set.h"
 #include "split/expressions.h"
 
 namespace needlepoint::fetch {
@@ -75,8 +81,8 @@ std::optional<Grouping> GroupingOf(const std::vector<query::Step>& all,
   return grouping;
 }
 
-}  // namespace
-
+// Where the reader's leaf is read only by such a step, this puts the step's bounded rows in
+// `leaves`, and turns it into their leaf. `steps` are the query's, and are copied at the first change.
 void AddUpSampledGroups(const bounds::SplitQuery& query, uint32_t leaf, KeyedReader& reader,
                         Assume assume, std::optional<std::vector<query::Step>>& steps,
                         std::vector<bounds::Relation>& leaves, bounds::Work& work) {
@@ -103,6 +109,20 @@ void AddUpSampledGroups(const bounds::SplitQuery& query, uint32_t leaf, KeyedRea
       .kind = StepKind::kLeaf, .columns = reduce.columns, .limit = std::ssize(leaves)};
   leaves[leaf].rows.clear();
   leaves.push_back(std::move(groups));
+}
+
+}  // namespace
+
+bounds::Relation ReaderSet::Answer(Assume assume, bounds::Work& work,
+                                   std::span<const bounds::Relation> earlier) {
+  std::vector<bounds::Relation> leaves = Leaves(assume);
+  std::optional<std::vector<query::Step>> steps;
+  for (uint32_t leaf = 0; leaf < readers_of_.size(); ++leaf) {
+    if (readers_of_[leaf].size() != 1 || unplanned_[leaf]) continue;
+    if (auto* reader = dynamic_cast<KeyedReader*>(readers_of_[leaf][0]))
+      AddUpSampledGroups(query_, leaf, *reader, assume, steps, leaves, work);
+  }
+  return bounds::Evaluate(steps ? *steps : query_.steps, std::move(leaves), work, earlier);
 }
 
 }  // namespace needlepoint::fetch

@@ -208,12 +208,12 @@ TEST_F(SampledRunTest, ASumOfManyKeysIsAsNarrowAsOneKey) {
   const query::Result result = Answer(hosts);
   for (const int64_t undated : {0, 20'000}) {
     const query::Result truth{.window = result.window, .columns = result.columns,
-                              .rows = {{Prefix::V4(0x0a000000, 24), 256 * 1'020 + undated},
-                                       {Prefix::V4(0x0a000100, 24), 100},
-                                       {Prefix::V4(0x0a000200, 24), 1'000}}};
+                              .rows = {{Prefix::V4(0x0a000000).Truncated(24), 256 * 1'020 + undated},
+                                       {Prefix::V4(0x0a000100).Truncated(24), 100},
+                                       {Prefix::V4(0x0a000200).Truncated(24), 1'000}}};
     EXPECT_EQ(reference::FindFault(result, truth), std::nullopt);
   }
-  EXPECT_THAT(result.rows, testing::Contains(query::Row{Prefix::V4(0x0a000100, 24), 100}));
+  EXPECT_THAT(result.rows, testing::Contains(query::Row{Prefix::V4(0x0a000100).Truncated(24), 100}));
   for (const query::Affected& entry : result.affected) {
     const query::Range& range = entry.bounds.at("n");
     EXPECT_LT(range.high.value_or(kNever) - range.low.value(), 100'000);

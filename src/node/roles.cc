@@ -212,6 +212,9 @@ absl::Status RunSwitch(deploy::ClusterFile file, uint32_t index,
   const std::shared_ptr<past::Agent> recorder = MakeRecorder(
       self->cluster(), entry, cluster, plans.At(kNever)->members, seat.id, self->loop(), dir);
   NP_RETURN_IF_ERROR(samples.Admit(plans.At(kNever)->members, cluster, seat.id, plane, recorder));
+  self->loop().Every(kHealthPeriod, [&] {
+    if (const auto plan = plans.At(kNever)) samples.NoteLevel(plan->members.level);
+  });
   switches::DelayByWindow delay = samples.Delay();
   if (entry.Reads<deploy::FromScenario>()) {
     NP_ASSIGN_OR_RETURN(const auto scenario, LoadPlacedScenario(self->cluster().inputs, timeline));

@@ -7,9 +7,16 @@
 namespace needlepoint::node {
 namespace {
 
+constexpr uint32_t kSampledSwitchLevel = 3;
 constexpr uint32_t kAwaitedCountersLevel = 4;
 
 }  // namespace
+
+bool AwaitsUpgrade(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
+                   const plan::Members& members, bool answers_probes) {
+  return file.IsSampled(entry) && members.level < kSampledSwitchLevel &&
+         (answers_probes || !plan::FindSwitch(members.topology, entry.name));
+}
 
 absl::StatusOr<SampledInput> SampledInput::Open(const deploy::ClusterFile& file,
                                                 const deploy::SwitchEntry& entry, bool follows) {

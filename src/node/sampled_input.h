@@ -10,7 +10,10 @@
 
 namespace needlepoint::node {
 
-inline constexpr uint32_t kSampledSwitchLevel = 3;  // Earlier releases cannot read its answers.
+// Whether the switch is sampled, and must wait until every node can read its answers. A member waits
+// only once it `answers_probes`, or it would hold the level down itself.
+bool AwaitsUpgrade(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
+                   const plan::Members& members, bool answers_probes);
 
 class SampledInput {
  public:

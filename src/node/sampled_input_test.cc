@@ -21,5 +21,18 @@ TEST(SampledInput, CountsNothingUntilEveryNodeCanReadItsAnswers) {
   EXPECT_NE(plane, nullptr);
 }
 
+TEST(SampledInput, WaitsForTheLevelAndAsAMemberOnlyOnceItAnswersProbes) {
+  deploy::ClusterFile file{.switches = {{.name = "exact"}, {.name = "sampled"}}};
+  file.config.sampled_one_in["sampled"] = 100;
+  plan::Members members{.level = 2};
+  EXPECT_FALSE(AwaitsUpgrade(file, file.switches[0], members, false));
+  EXPECT_TRUE(AwaitsUpgrade(file, file.switches[1], members, false));
+  members.topology = file.MakeTopology();
+  EXPECT_FALSE(AwaitsUpgrade(file, file.switches[1], members, false));
+  EXPECT_TRUE(AwaitsUpgrade(file, file.switches[1], members, true));
+  members.level = 3;
+  EXPECT_FALSE(AwaitsUpgrade(file, file.switches[1], members, true));
+}
+
 }  // namespace
 }  // namespace needlepoint::node

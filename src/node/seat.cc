@@ -304,13 +304,9 @@ absl::StatusOr<Seat> AwaitSeat(Participant& self, const deploy::SwitchEntry& ent
   NP_RETURN_IF_ERROR(CheckOwnSettings(file, entry, plans.At(kNever)->members,
                                       memory.HasServed(IdentityOf(file, entry))));
   NP_RETURN_IF_ERROR(CheckStartsWithOwnPackets(file, entry, *plans.At(kNever)));
-  // A member must answer probes while it waits, or it would hold the level down.
-  const auto lacks_level = [&](bool as_member) -> std::string {
-    const std::shared_ptr<const plan::Plan> plan = plans.At(kNever);
-    if (!plan) return kAwaitsPlan;
-    if (!file.IsSampled(entry) || plan->members.level >= kSampledSwitchLevel ||
-        (!as_member && plan::FindSwitch(plan->members.topology, entry.name)))
-      return "";
+  const auto lacks_level = [&](bool answers_probes) -> std::string {
+    if (!plans.At(kNever)) return kAwaitsPlan;
+    if (!AwaitsUpgrade(file, entry, plans.At(kNever)->members, answers_probes)) return "";
     return "waiting for the upgrade to finish, as older nodes cannot read a sampled switch";
   };
   NP_RETURN_IF_ERROR(AwaitClear(self.loop(), std::bind_front(lacks_level, false)));

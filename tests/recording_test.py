@@ -148,12 +148,14 @@ class RecordingTest(ClusterTestCase):
         outage = '[[outage]]\nname = "switch-3"\nstart_window = 500\n'
         self.succeed("up", "--scenario", self.write("s.toml", SCENARIO + outage))
         self.api = self.processes("planner")[0]["api"]
+        self.succeed("watch", "--from=oldest", "--count=1")
         text = "query a every 1h { packets | reduce n = count() } query b = syn_flood(n = 1_000);"
         tested = ("query", "test", self.write("t.npq", text), "--json", "--dir", self.dir)
 
         def alerts():
             window = self.let_pass(1)
             done = needlepoint(*tested, "--from", window, "--to", window)
+            self.assertIn(done.returncode, (0, 3), done.stderr)
             hourly, flood = map(json.loads, done.stdout.splitlines())
             self.assertEqual(done.returncode, 3 if "error" in hourly else 0, done.stderr)
             return flood["alert"]

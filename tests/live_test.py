@@ -237,6 +237,19 @@ class LiveTest(ClusterTestCase):
         send_transit()
         self.assert_counts_once(window)
 
+    def test_a_switch_that_restarts_without_one_interface_reads_the_other_and_says_why(self):
+        self.succeed("up", "--interface", "near0,near1")
+        self.succeed("watch", "--count", 1)
+        self.succeed("down")
+        subprocess.run(["ip", "link", "del", "near1"], check=True)
+        self.succeed("up")
+        cause = "near1: it is not being read"
+        eventually(lambda: cause in needlepoint("status", "--dir", self.dir).stderr)
+        first = sleep_into_next_window()
+        send("far0", 10, 60)
+        rows = [row for result in self.results_since(first) for row in result["rows"]]
+        self.assertEqual(sum(row["frames"] for row in rows), 10)
+
     def test_starts_nothing_for_bad_interfaces(self):
         config = self.write("c.toml", "[core_ports]\nlocal = [1]\n")
         for options, problem in (

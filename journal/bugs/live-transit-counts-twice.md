@@ -29,4 +29,4 @@
 
 **Cost.** A live switch hashes each packet once more, and sends each stream node about 1 kB a window, which counts as part of one report. A sender who can put the same packets into two switches at once, as a twentieth of their traffic, has one named as missing. Those are the same bytes as transit. Whoever has a switch's key can read the hash's secret, and needs only six such packets.
 
-**Still open.** A smaller share of transit is mostly missed (`KnownBugTransitOfAHundredthOfASwitchsPacketsIsFound`). To find any share, switches would have to report every packet, which is what the product exists to avoid.
+**Since replaced.** This form missed a share under a twentieth. [Evidence that adds up by port](../live-copies.md) finds a hundredth, without reporting every packet.

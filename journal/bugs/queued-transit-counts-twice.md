@@ -21,7 +21,7 @@
 
 ## Still open
 
-With uneven delays, a burst needs 14 sampled packets, and transit beside a flood of equal packets needs four more for each twin. `KnownBugASmallBurstThroughAQueueIsFound` and `KnownBugTransitThroughAQueueIsFoundBesideEqualPackets` show those.
+With uneven delays, a burst needs 14 sampled packets, and transit beside a flood of equal packets needs four more for each twin. [A later rule](../live-copies.md) finds both.
 The sample of [a long window](transit-early-in-long-window.md) is always judged as a burst.
 
 The rule for steady delays marks a clean pulse of 50 ms in up to 7 of 100 windows, if that is all the traffic. It did so before, and the bounds are true.

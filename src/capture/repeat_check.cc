@@ -75,7 +75,9 @@ void RepeatCheck::Take(const IpView& ip, const Fingerprint& print, uint32_t port
 // Whenever the packet comes, it comes again at once. Its key may recur, as identifications do.
 bool RepeatCheck::IsQuickTwin(Sightings all) {
   const auto may_be_copies = [](const Sighting& a, const Sighting& b) {
-    return a.flow == b.flow || a.port != b.port ||
+    if (a.flow == b.flow || a.port != b.port) return true;
+    // A relay sends one datagram to several receivers.
+    return (a.hops_left != b.hops_left || a.has_identification || a.is_tcp) &&
            std::max(a.place, b.place) - std::min(a.place, b.place) <= kMostFramesInTranslation;
   };
   size_t first = 0;

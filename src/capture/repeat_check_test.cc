@@ -103,6 +103,20 @@ TEST_F(RepeatCheckTest, RoutingTranslationTagsAndPaddingHideNoTwin) {
   EXPECT_THAT(Doubled(blocks), testing::ElementsAre(1));
 }
 
+TEST_F(RepeatCheckTest, ADatagramForTwoReceiversIsNoTwinUnlessARouterLiesBetween) {
+  const auto stream = [](const std::string& second_ttl) {
+    std::string blocks;
+    for (int i = 1; i <= 100; ++i) {
+      const std::string udp = fmt::format("04d2 138c 000a 0000 {:04x}", i);
+      blocks += Record(1, kMacs + "0800" + Ipv4("11", udp, kEnds, "40"));
+      blocks += Record(1, kMacs + "0800" + Ipv4("11", udp, kOtherEnds, second_ttl));
+    }
+    return blocks;
+  };
+  EXPECT_THAT(Doubled(stream("40")), testing::IsEmpty());
+  EXPECT_THAT(Doubled(stream("3f")), testing::ElementsAre(1));
+}
+
 TEST_F(RepeatCheckTest, PacketsWithNothingToTellThemApartAreNoTwins) {
   std::string blocks;
   for (int window_size = 1; window_size <= 20; ++window_size) {

@@ -44,7 +44,7 @@ void TunnelCheck::FindHiddenMirror(const TunnelTally& whole, CaptureIndex& index
   }
   if (found) {
     index.warnings.push_back("results are degraded where " + *found);
-  } else if (whole.HasErspan()) {
+  } else if (whole.erspan() > 0) {
     index.warnings.emplace_back(
         "some packets are ERSPAN, and queries do not see the mirror inside them: see --tunnel");
   }

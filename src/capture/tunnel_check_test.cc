@@ -1,3 +1,4 @@
+#include "base/known_bug.h"
 #include "capture/capture_source.h"
 #include "capture/test_records.h"
 #include "packet/test_tunnels.h"
@@ -78,6 +79,24 @@ TEST_F(TunnelCheckTest, ALossDegradesEachWindowThatItMayHaveFallenIn) {
       Lacking(Mirrored(0, 90, 5) + Mirrored(1, 95, 5) + Mirrored(2, 0, 5) + Mirrored(3, 5, 5)),
       ".xx.....");
   EXPECT_EQ(Lacking(Mirrored(0, 0, 5) + RecordAt(1'000'000, InErspan(5), "", 0, 36)), ".x......");
+}
+
+TEST_F(TunnelCheckTest, KnownBugABusyTunnelThatEndsBeforeTheCaptureIsMissed) {
+  rules_.tunnel = MirrorTunnel::kErspan;
+  std::string blocks;
+  for (uint32_t second = 0; second < 4; ++second) blocks += Mirrored(second, 100 * second, 100);
+  KNOWN_BUG(EXPECT_EQ(Lacking(blocks + Ordinary(7, 1)), "....xxxx"));
+}
+
+TEST_F(TunnelCheckTest, KnownBugOneTunnelledPacketHidesNoPlainMirror) {
+  rules_.tunnel = MirrorTunnel::kErspan;
+  KNOWN_BUG(EXPECT_EQ(Lacking(Mirrored(1, 1, 1) + Ordinary(1, 200)), ".x......"));
+}
+
+TEST_F(TunnelCheckTest, KnownBugAFewFramesThatComeTwiceCountOnce) {
+  rules_.tunnel = MirrorTunnel::kErspan;
+  const std::vector<uint32_t> counts = SynsByWindow(Index(Mirrored(1, 1, 100) + Mirrored(1, 9, 2)));
+  KNOWN_BUG(EXPECT_LE(counts[1], 100));
 }
 
 }  // namespace

@@ -31,18 +31,20 @@ MirrorWatch::MirrorWatch(LiveInterface interface, size_t queues, std::optional<F
 
 bool MirrorWatch::Take(Nanos time, Nanos window_length, Frame& frame, Part& part) {
   ++part.frames;
-  if (repeats_ == nullptr) return part.tally.Take(interface_.tunnel, frame);
   const auto hear = [&](const Tunnel& tunnel) {
     part.heard.Add(tunnel, time, window_length);
     return !repeats_->IsRepeat(tunnel, time);
   };
   const uint64_t packets = part.tally.packets();
-  if (part.tally.Take(interface_.tunnel, frame, std::cref(hear))) return true;
-  const bool is_outside = part.tally.packets() > packets;
+  const uint64_t erspan = part.tally.erspan();
+  const bool counts = part.tally.Take(interface_.tunnel, frame, std::cref(hear));
+  if (part.tally.erspan() > erspan && !own_address_.empty() && frame.bytes.starts_with(own_address_))
+    ++part.unnamed;
   // A group's address has its lowest bit set.
-  if (is_outside && !frame.bytes.starts_with(own_address_) && (Load8(frame.bytes, 0) & 1) == 0)
+  if (!counts && part.tally.packets() > packets && !frame.bytes.starts_with(own_address_) &&
+      (Load8(frame.bytes, 0) & 1) == 0)
     ++part.strays;
-  return false;
+  return counts;
 }
 
 std::vector<std::string> MirrorWatch::SilentTunnelNames() const {
@@ -60,6 +62,7 @@ absl::StatusOr<MirrorWatch::Verdict> MirrorWatch::Report(Nanos end, const Part& 
   reported_.frames += part.frames;
   reported_.tally.Add(part.tally);
   reported_.strays += part.strays;
+  reported_.unnamed += part.unnamed;
   for (const auto& [session, heard] : part.heard.sessions) reported_.heard.Add(session, heard);
   if (++reports_ < queues_) return Verdict{};
   return Judge(std::exchange(reported_, {}));
@@ -73,7 +76,13 @@ absl::StatusOr<MirrorWatch::Verdict> MirrorWatch::Judge(const Part& window) {
   }
   std::vector<std::string> doubts;
   if (loss.is_uncounted) doubts.emplace_back(kNumbersOutOfTurn);
-  if (const auto hidden = FindHiddenMirror(window)) doubts.push_back(*hidden);
+  if (const auto hidden = FindHiddenMirror(window)) {
+    doubts.push_back(*hidden);
+  } else if (constexpr uint64_t kFewestOfMirror = 50; window.unnamed >= kFewestOfMirror) {
+    doubts.emplace_back(
+        "a mirror in ERSPAN is addressed to this host, and queries do not see inside it; set "
+        "`tunnel` to \"erspan\", or to \"none\" if the tunnel is itself the traffic");
+  }
   silent_ = silent_tunnels_.Find(window.heard);
   constexpr size_t kMostNamedTunnels = 8;
   for (const auto& [sender, file] : silent_ | std::views::take(kMostNamedTunnels)) {

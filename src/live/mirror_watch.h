@@ -23,6 +23,7 @@ class MirrorWatch {
     TunnelTally tally;
     HeardTunnels heard;
     uint64_t strays = 0;  // IP packets outside the named tunnel, and not for the host.
+    uint64_t unnamed = 0;  // ERSPAN packets for the host, which were not unwrapped.
   };
 
   struct Verdict {

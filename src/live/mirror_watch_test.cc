@@ -168,6 +168,19 @@ TEST_F(NamedTunnelTest, APlainMirrorIsInDoubtWhateverCameBeforeAndTheHostsOwnTra
   }
 }
 
+TEST(MirrorWatch, AnUnnamedMirrorForTheHostIsInDoubtAmongAnyTraffic) {
+  for (const auto& [address, is_own] : {std::pair("020000000001", true), {"020000000009", false}}) {
+    MirrorWatch watch({}, 1, {}, Hex(address));
+    MirrorWatch::Part part;
+    for (uint32_t i = 0; i < 1'000; ++i) {
+      const std::string bytes = Hex(i % 10 == 0 ? InErspan(i) : MirroredSyn(i));
+      Frame frame = {Link::kEthernet, bytes};
+      EXPECT_TRUE(watch.Take(0, kNever, frame, part));
+    }
+    EXPECT_EQ(watch.Report(1, part)->is_in_doubt, is_own);
+  }
+}
+
 TEST(MirrorWatch, ALiveTunnelIsUnwrappedAndItsLossesCounted) {
   WithAPair([] {
     const auto named =

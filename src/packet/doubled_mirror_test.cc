@@ -97,6 +97,18 @@ TEST_F(DoubledMirrorTest, KnownBugCopiesOfAHundredthOfAPortsPacketsAreFound) {
   KNOWN_BUG(EXPECT_NE(mirror_.Problem(), std::nullopt));
 }
 
+TEST_F(DoubledMirrorTest, KnownBugCopiesWithNewIdentificationsAreFound) {
+  TransitSample sample(1, {});
+  for (uint32_t i = 2; i < 1'000; ++i) {
+    TestPacket packet = NumberedPacket(i, false);
+    sample.Add(i * kMillisecond, FrameOf(packet.Bytes()));
+    packet.identification += 7'777;
+    --packet.hops_left;
+    sample.Add(i * kMillisecond, FrameOf(packet.Bytes()));
+  }
+  KNOWN_BUG(EXPECT_TRUE(mirror_.Close(sample)));
+}
+
 TEST(PacketMarks, WordsOfAnotherFormAreRefused) {
   PacketMarks marks = {{{7, {{5, 60, 100, false, PacketMark::Again::kOften}}}, {9, {}}}, 6};
   std::vector<uint64_t> words = marks.Pack();

@@ -40,6 +40,7 @@ bool TunnelTally::Take(std::optional<MirrorTunnel> setting, Frame& frame,
     ++(is_taken ? unwrapped_ : unreadable_);
     return is_taken;
   }
+  if (tunnel.kind == MirrorTunnel::kErspan) ++erspan_;
   if (tunnel.outer == Outer::kTunnel)
     Add(tunnel.way, {tunnel.name, tunnel.kind, tunnel.way_back, 1});
   if (tunnel.outer == Outer::kTunnel || tunnel.outer == Outer::kOtherIp) ++others_;
@@ -57,14 +58,10 @@ void TunnelTally::Add(uint64_t id, const Way& way) {
 void TunnelTally::Add(const TunnelTally& other) {
   unwrapped_ += other.unwrapped_;
   others_ += other.others_;
+  erspan_ += other.erspan_;
   unreadable_ += other.unreadable_;
   for (const auto& [id, way] : other.ways_) Add(id, way);
   numbers_.Add(other.numbers_);
-}
-
-bool TunnelTally::HasErspan() const {
-  return std::ranges::any_of(
-      ways_, [](const auto& one) { return one.second.kind == MirrorTunnel::kErspan; });
 }
 
 std::optional<std::string> TunnelTally::FindHiddenMirror() const {

@@ -54,7 +54,7 @@ class TunnelTally {
 
   // Of the packets that were not unwrapped.
   bool HasTunnels() const { return !ways_.empty(); }
-  bool HasErspan() const;
+  uint64_t erspan() const { return erspan_; }
 
   void ForgetNumbers() { numbers_ = {}; }
 
@@ -71,6 +71,7 @@ class TunnelTally {
   uint64_t unwrapped_ = 0;
   uint64_t others_ = 0;
   uint64_t unreadable_ = 0;
+  uint64_t erspan_ = 0;
   absl::flat_hash_map<uint64_t, Way> ways_;
   SequenceNumbers numbers_;
 };

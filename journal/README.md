@@ -145,6 +145,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The rate of a live switch](live-rate.md)
 - [When a live switch may say `exact`](vouching-for-a-live-link.md)
 - [Mirrors that come in a tunnel](tunnelled-mirrors.md)
+- [One check for copies on live interfaces](live-copies.md)
 - [Bounds from sampled switches](sampled-bounds.md)
 - [Reading sFlow](sflow.md)
 - [Accounting for a router's ports and sub-agents](sflow-accounting.md)

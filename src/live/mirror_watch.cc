@@ -38,7 +38,8 @@ bool MirrorWatch::Take(Nanos time, Nanos window_length, Frame& frame, Part& part
   const uint64_t packets = part.tally.packets();
   const uint64_t erspan = part.tally.erspan();
   const bool counts = part.tally.Take(interface_.tunnel, frame, std::cref(hear));
-  if (part.tally.erspan() > erspan && !own_address_.empty() && frame.bytes.starts_with(own_address_))
+  if (part.tally.erspan() > erspan && !own_address_.empty() &&
+      frame.bytes.starts_with(own_address_))
     ++part.unnamed;
   // A group's address has its lowest bit set.
   if (!counts && part.tally.packets() > packets && !frame.bytes.starts_with(own_address_) &&

@@ -22,7 +22,7 @@ class MirrorWatch {
     uint64_t frames = 0;
     TunnelTally tally;
     HeardTunnels heard;
-    uint64_t strays = 0;  // IP packets outside the named tunnel, and not for the host.
+    uint64_t strays = 0;   // IP packets outside the named tunnel, and not for the host.
     uint64_t unnamed = 0;  // ERSPAN packets for the host, which were not unwrapped.
   };
 

@@ -131,6 +131,25 @@ class HistoryTest(ClusterTestCase):
             self.assertEqual(backup.read_bytes(), saved)
         self.succeed("backup", self.folder / "other.backup")
 
+    def test_nor_one_that_it_has_only_in_its_store(self):
+        alone = self.write("c", BRIEF.replace("nodes = 3", "nodes = 1"))
+        self.succeed("up", "--scenario", DEMO, "--speed", 3, "--config", alone)
+        self.watch("--count", 2)
+        backup = self.folder / "nightly.backup"
+        self.succeed("backup", backup, "--no-history")
+        saved = backup.read_bytes()
+        self.record_an_attack()
+        self.succeed("down")
+        for segment in self.dir.glob("history-0/*.segment"):
+            segment.unlink()
+        self.succeed("up")
+        other = "backup", self.folder / "other.backup", "--dir", self.dir
+        eventually(lambda: "No planner has" in needlepoint(*other).stderr)
+        for options in ([], ["--no-history"]):
+            refused = needlepoint("backup", backup, *options, "--dir", self.dir)
+            self.assertIn("in its copy of the store", refused.stderr)
+            self.assertEqual(backup.read_bytes(), saved)
+
     def test_a_backup_keeps_the_last_copy_of_undone_history_and_of_a_lost_store(self):
         alone = self.write("c", BRIEF.replace("nodes = 3", "nodes = 1"))
         up = "up", "--scenario", DEMO, "--speed", 3, "--config", alone
@@ -211,6 +230,7 @@ class HistoryTest(ClusterTestCase):
         metrics = fetch(self.processes("planner")[0]["api"], "/metrics")
         self.assertIn("needlepoint_history_disk_failing 1", metrics)
         self.assertEqual(self.history("syn_flood"), self.results)
+        eventually((disk / "open-alerts").exists)  # A restore needs it to end the alerts.
         (disk / "filler").unlink()
         self.assert_whole()
         eventually(lambda: not self.status()["problems"])

@@ -25,6 +25,14 @@ class InitTest(ClusterTestCase):
     def test_so_will_one_that_gets_zones_later(self):
         self.assertTrue(self.spares_zone("plain"))
 
+    def test_two_etcd_hosts_are_refused_as_one_would_be_a_quorum(self):
+        hosts = [f"--{role}-hosts=127.0.0.1,127.0.0.2" for role in ("switch", "stream", "planner")]
+        init = "init", "--out", self.folder / "site" / "cluster.toml", "--scenario", DEMO, *hosts
+        refused = needlepoint(*init, "--etcd-hosts=127.0.0.1,127.0.0.2")
+        self.assertEqual(refused.returncode, 2)
+        self.assertIn("give three hosts", refused.stderr)
+        self.assertEqual(needlepoint(*init, "--etcd-hosts=127.0.0.1").returncode, 0)
+
 
 if __name__ == "__main__":
     unittest.main()

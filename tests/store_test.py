@@ -324,6 +324,23 @@ class BadDiskTest(ClusterTestCase):
         self.kill("etcd", 0)
         self.assert_runs("precious")
 
+    def test_a_disk_that_takes_no_new_file_keeps_no_other_member_from_starting(self):
+        self.add_query("precious")
+        self.succeed("down")
+        disk = self.data(0).parent
+        shutil.copytree(disk, self.folder / "copy")
+        mount = ["mount", "-t", "tmpfs", "-o", "size=1g,nr_inodes=64", "tmpfs", disk]
+        if subprocess.run(mount, capture_output=True, check=False).returncode != 0:
+            self.skipTest("this user cannot mount a small disk")
+        self.addCleanup(subprocess.run, ["umount", "--lazy", disk], check=True)
+        shutil.copytree(self.folder / "copy", disk, dirs_exist_ok=True)
+        with self.assertRaises(OSError):
+            for number in range(64):
+                (disk / f"filler-{number}").touch()
+        guards = [self.guard(member) for member in range(3)]
+        eventually(lambda: guards[0].poll() or self.states()[1:] == ["up"] * 2)
+        self.assertIsNone(guards[0].poll())
+
 
 @needs(disk=True)
 class LoneMemberTest(ClusterTestCase):

@@ -287,8 +287,10 @@ void Archiver::NameLosses(const Windows& lost, std::vector<std::string>& problem
                     StartOf(lower(frail))));
   }
   // Nothing mends a loss, so it is an alarm only for one retention.
-  if (!lost.empty() &&
-      inventory.floor - upper(lost) < WindowsIn(context_.cluster.config.retention)) {
+  if (lost_ && !(lost - *lost_).empty()) lost_at_ = inventory.floor;
+  lost_ = lost;
+  if (!lost.empty() && inventory.floor - std::max(upper(lost), lost_at_) <
+                           WindowsIn(context_.cluster.config.retention)) {
     problems.push_back(fmt::format(
         "History from {} on has a gap: results left the store, and no planner has them.",
         StartOf(lost.rbegin()->lower())));

@@ -82,6 +82,8 @@ class Archiver {
   absl::Status read_;  // From the store, if it will not pass by itself.
   // One for which not even the archive's memory has room, so that it costs the store no more reads.
   std::optional<Segment> unsaved_;
+  std::optional<Windows> lost_;
+  Window lost_at_ = 0;  // The floor when those last grew.
   Windows lost_undone_;
   Window lost_undone_at_ = 0;  // What was closed when those last grew.
   Standing standing_;

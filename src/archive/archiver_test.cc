@@ -130,6 +130,23 @@ TEST_F(ArchivesTest, AnOnlyPlannersCopyIsEnough) {
   ExpectWholeAt(0);
 }
 
+TEST_F(ArchivesTest, TheLossOfOldHistoryIsAnAlarmToo) {
+  cluster_.config.planner_nodes = 1;
+  control::PutFirstPlan(database_, cluster_);
+  Restart(0);
+  Play(120);
+  ASSERT_EQ(Problems(), "");
+  auto& files = DiskOf(0).files;
+  files.erase(std::ranges::find_if(
+      files, [](const auto& file) { return file.first.ends_with(kSegmentSuffix); }));
+  std::string problems;
+  for (int window = 0; window < 15; ++window) {
+    Play(1);
+    problems += Problems();
+  }
+  EXPECT_THAT(problems, HasSubstr("has a gap"));
+}
+
 TEST_F(ArchivesTest, AStoreThatNeedsRoomLeavesAGapThatIsNamed) {
   max_bytes_ = 20'000;
   Start();

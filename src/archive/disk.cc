@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <set>
 #include <vector>
 
+#include "archive/segment.h"
 #include "base/file.h"
 
 namespace needlepoint::archive {
@@ -15,6 +17,7 @@ namespace fs = std::filesystem;
 
 // A draft that is older was left by a crash. A younger one may be that of a restore.
 constexpr std::chrono::hours kDraftLife{1};
+constexpr std::string_view kSetAsideSuffix = ".damaged";
 
 bool IsOfArchive(const fs::path& file) {
   const std::string name = file.filename();
@@ -31,6 +34,7 @@ class FolderDisk : public Disk {
     Sizes sizes;
     try {
       if (!fs::exists(folder_)) return sizes;
+      TakeBackWholeFiles();
       for (const fs::directory_entry& entry : fs::directory_iterator(folder_)) {
         const fs::path& file = entry.path();
         if (file.extension() == kSegmentSuffix) {
@@ -67,7 +71,8 @@ class FolderDisk : public Disk {
     std::error_code error;
     if (fs::create_directories(folder_, error))
       fs::permissions(folder_, fs::perms::owner_all, error);
-    NP_RETURN_IF_ERROR(CheckRoomFor(bytes.size()));
+    // The other files are small and do not pile up, and a restore depends on them.
+    if (name.ends_with(kSegmentSuffix)) NP_RETURN_IF_ERROR(CheckRoomFor(bytes.size()));
     return ReplaceFile(folder_ / name, bytes, Readers::kOwner);
   }
 
@@ -78,10 +83,27 @@ class FolderDisk : public Disk {
 
   void SetAside(const std::string& name) override {
     std::error_code listed_again;
-    fs::rename(folder_ / name, folder_ / (name + ".damaged"), listed_again);
+    fs::rename(folder_ / name, folder_ / (name + std::string(kSetAsideSuffix)), listed_again);
   }
 
  private:
+  // A file is set aside also if the disk fails to give it, which may pass.
+  void TakeBackWholeFiles() {
+    for (const fs::path& file : std::vector<fs::path>(fs::directory_iterator(folder_), {})) {
+      if (file.extension() != kSetAsideSuffix || wrong_.contains(file) ||
+          fs::exists(folder_ / file.stem()))
+        continue;
+      absl::StatusOr<std::string> bytes = Read(file.filename(), 0, UINT64_MAX);
+      if (!bytes.ok()) continue;
+      std::error_code tried_again;
+      if (CheckSegment(*std::move(bytes)).ok()) {
+        fs::rename(file, folder_ / file.stem(), tried_again);
+      } else {
+        wrong_.insert(file);
+      }
+    }
+  }
+
   absl::Status CheckRoomFor(uint64_t bytes) {
     std::error_code error;  // The write shows it.
     const fs::space_info space = fs::space(folder_, error);
@@ -101,6 +123,7 @@ class FolderDisk : public Disk {
 
   const fs::path folder_;
   const uint64_t store_quota_;
+  std::set<fs::path> wrong_;  // Were set aside, and have been read whole since.
 };
 
 }  // namespace

@@ -29,7 +29,7 @@ class Disk {
   // Durable and atomic.
   virtual absl::Status Write(const std::string& name, std::string_view bytes) = 0;
   virtual void Remove(const std::string& name) = 0;
-  // Keeps a damaged file for a person to look at, and lists it no more.
+  // Keeps a damaged file for a person to look at, and lists it no more unless it proves whole.
   virtual void SetAside(const std::string& name) = 0;
 };
 
@@ -37,7 +37,8 @@ class Disk {
 // Where the quota is not free anyway, a small archive may still have a tenth of the room.
 uint64_t BytesToLeaveFree(uint64_t capacity, uint64_t store_quota, uint64_t archive_bytes);
 
-// The folder is made when it is first written. A write fails rather than leave less free than that.
+// The folder is made when it is first written. A segment's write fails rather than leave less free
+// than that.
 std::shared_ptr<Disk> OpenFolder(std::filesystem::path folder, uint64_t store_quota);
 
 // Deletes the files that such a disk has made, and the folder if it holds no others.

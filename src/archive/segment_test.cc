@@ -86,6 +86,19 @@ TEST_F(SegmentTest, AnyChangedByteAndAnyCutIsFound) {
   }
 }
 
+TEST_F(SegmentTest, OneThatWasSetAsideForAFailedReadReturnsIfItIsWhole) {
+  AddResult(100, "a", "}");
+  Save();
+  const TemporaryFolder folder;
+  const std::shared_ptr<Disk> disk = OpenFolder(folder.path(), 0);
+  const std::string name = segment_.id.FileName();
+  ASSERT_TRUE(disk->Write(name, segment_.bytes).ok());
+  ASSERT_TRUE(disk->Write("cut.segment", segment_.bytes.substr(1)).ok());
+  disk->SetAside(name);
+  disk->SetAside("cut.segment");
+  EXPECT_EQ(disk->List().value(), (Disk::Sizes{{name, segment_.bytes.size()}}));
+}
+
 TEST(FolderDiskTest, KeepsToItsOwnFiles) {
   const TemporaryFolder parent;
   const std::filesystem::path folder = parent.path() / "history";

@@ -70,26 +70,32 @@ absl::Status Refusal(const std::filesystem::path& backup, std::string_view what,
       "{} has {}, so nothing was saved: {}, or choose another file", backup.string(), what, cure));
 }
 
-absl::StatusOr<std::set<uint64_t>> ReadLineages(const deploy::ClusterFile& cluster) {
+absl::StatusOr<archive::Inventory> InventoryForBackup(const deploy::ClusterFile& cluster) {
   NP_ASSIGN_OR_RETURN(const auto self, node::Participant::Observe(cluster));
   absl::StatusOr<archive::Inventory> inventory = ReadInventory(*self);
   for (int tries = 1; tries < kHistoryTries && IsUnanswered(inventory.status()); ++tries)
     inventory = ReadInventory(*self);
   if (IsUnanswered(inventory.status()))
     return absl::UnavailableError("the store has no quorum: see `needlepoint status`");
-  std::set<uint64_t> lineages;
-  if (!inventory.ok()) return lineages;  // A damaged record must not prevent a backup.
-  for (const auto& [id, ending] : inventory->lineage.earlier) lineages.insert(id);
-  if (inventory->lineage.id != 0) lineages.insert(inventory->lineage.id);
-  return lineages;
+  return inventory.value_or(archive::Inventory{});  // A damaged record must not prevent a backup.
+}
+
+// Its segments lack the windows that were still in the store.
+absl::Status CheckStoreIsNoLastCopy(const std::filesystem::path& backup,
+                                    const etcd::BackupHeader& header, const archive::Windows& lost) {
+  const auto [first, end] = header.stored_windows;
+  if (!intersects(lost, archive::Span(first, end))) return absl::OkStatus();
+  return Refusal(backup, "history that the planners have lost in its copy of the store",
+                 "move it to a safe place");
 }
 
 absl::Status CheckIsNoLastCopy(const std::filesystem::path& backup, const archive::Lineage& lineage,
                                const archive::Windows& lost, const archive::Windows& saved_undone) {
   if (!lost.empty())
     fmt::print(stderr, "No planner has some of the history before window {}.\n", upper(lost));
-  if (!etcd::CheckBackup(backup).ok()) return absl::OkStatus();
-  return etcd::ReadAttachments(backup, [&](std::string_view bytes) {
+  const absl::StatusOr<etcd::BackupHeader> header = etcd::CheckBackup(backup);
+  if (!header.ok()) return absl::OkStatus();
+  NP_RETURN_IF_ERROR(etcd::ReadAttachments(backup, [&](std::string_view bytes) {
     const auto segment = archive::CheckSegment(std::string(bytes));
     if (!segment.ok()) return absl::OkStatus();
     if (!lineage.Knows(segment->id))
@@ -101,7 +107,8 @@ absl::Status CheckIsNoLastCopy(const std::filesystem::path& backup, const archiv
                      "give it back to them with `needlepoint restore --planner`");
     }
     return absl::OkStatus();
-  });
+  }));
+  return CheckStoreIsNoLastCopy(backup, *header, lost);
 }
 
 }  // namespace
@@ -140,7 +147,10 @@ absl::Status FetchHistory(const deploy::ClusterFile& cluster, const std::filesys
 
 absl::Status PrepareBackup(const deploy::ClusterFile& cluster,
                            const std::filesystem::path& replaced, etcd::BackupHeader& header) {
-  NP_ASSIGN_OR_RETURN(header.lineages, ReadLineages(cluster));
+  NP_ASSIGN_OR_RETURN(const archive::Inventory inventory, InventoryForBackup(cluster));
+  for (const auto& [id, ending] : inventory.lineage.earlier) header.lineages.insert(id);
+  if (inventory.lineage.id != 0) header.lineages.insert(inventory.lineage.id);
+  header.stored_windows = {inventory.floor, inventory.closed};
   const absl::StatusOr<etcd::BackupHeader> old = etcd::CheckBackup(replaced);
   if (!old.ok()) return absl::OkStatus();
   const bool related =
@@ -149,7 +159,9 @@ absl::Status PrepareBackup(const deploy::ClusterFile& cluster,
   if (old->cluster_id != header.cluster_id || !related)
     return Refusal(replaced, "the queries and the history of another store",
                    "bring that back with `needlepoint restore`");
-  if (header.attached || etcd::AttachedBytes(replaced) == 0) return absl::OkStatus();
+  if (header.attached) return absl::OkStatus();
+  if (etcd::AttachedBytes(replaced) == 0)
+    return CheckStoreIsNoLastCopy(replaced, *old, inventory.Lost());
   absl::Status held =
       FetchHistory(cluster, replaced, [](std::string_view) { return absl::OkStatus(); });
   if (!IsUnanswered(held)) return held;

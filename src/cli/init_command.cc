@@ -107,6 +107,16 @@ absl::Status CheckSurvivesEachZone(const deploy::ClusterFile& cluster) {
   return absl::OkStatus();
 }
 
+// That host could acknowledge a change by itself, and its loss would stop the store.
+absl::Status CheckNoHostIsAQuorum(const deploy::ClusterFile& cluster) {
+  std::map<std::string, size_t> members;
+  for (const net::Address& address : cluster.StoreAddresses()) ++members[address.host];
+  if (members.size() != 2) return absl::OkStatus();
+  return BadInput(
+      "with two etcd hosts, one would have two of the three members, and its loss could lose "
+      "acknowledged changes: give three hosts, or one if that may happen");
+}
+
 // Inputs under the cluster file's folder move with it.
 void MakePathsRelative(deploy::ClusterFile& cluster, const fs::path& folder) {
   const auto shorten = [&](std::string& path) {
@@ -162,6 +172,7 @@ absl::Status Init(InitOptions options) {
       deploy::PlaceNodes(cluster, options.hosts, deploy::PortsFrom(options.base_port)));
   NP_RETURN_IF_ERROR(cluster.Validate());
   NP_RETURN_IF_ERROR(CheckSurvivesEachZone(cluster));
+  NP_RETURN_IF_ERROR(CheckNoHostIsAQuorum(cluster));
   std::set<std::string> hosts;
   for (const net::Address& address : cluster.AllAddresses()) hosts.insert(address.host);
   const fs::path folder = fs::absolute(options.out).lexically_normal().parent_path();

@@ -202,7 +202,7 @@ absl::Status Status(const StatusOptions& options) {
   self->FollowPlans(timeout, deploy::ClusterFile::Moves::kPast).IgnoreError();
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
   const std::vector<etcd::MemberHealth> members =
-      cluster.memory_store ? std::vector<etcd::MemberHealth>() : self->store_admin().Health();
+      cluster.memory_store ? std::vector<etcd::MemberHealth>() : self->store_admin().PatientHealth();
   ordered_json processes = ordered_json::array();
   bool store_serves = cluster.memory_store;
   for (const deploy::NodeName& node : deploy::ListNodes(self->cluster())) {

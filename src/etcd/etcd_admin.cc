@@ -67,8 +67,8 @@ absl::StatusOr<json> EtcdAdmin::Send(size_t member, net::HttpRequest request, Na
       [&](auto done) { gateways_[member].Send(std::move(request), patience, done); }));
 }
 
-std::optional<uint64_t> EtcdAdmin::QuorumTerm(size_t member) {
-  const absl::StatusOr<json> answer = Send(member, QuorumProbe());
+std::optional<uint64_t> EtcdAdmin::QuorumTerm(size_t member, Nanos patience) {
+  const absl::StatusOr<json> answer = Send(member, QuorumProbe(), patience);
   if (!answer.ok()) return std::nullopt;
   healthy_ = member;
   return NumberField(Child(*answer, "header"), "raft_term");
@@ -83,6 +83,19 @@ std::vector<MemberHealth> EtcdAdmin::Health() {
   return loop_
       .Await<absl::StatusOr<std::vector<MemberHealth>>>([&](auto done) { health_.Check(done); })
       .value_or(std::vector(options_.members.size(), MemberHealth::kDown));
+}
+
+std::vector<MemberHealth> EtcdAdmin::PatientHealth() {
+  std::vector<MemberHealth> health = Health();
+  const auto count = [&](MemberHealth kind) { return std::ranges::count(health, kind); };
+  if (count(MemberHealth::kUp) > 0 || 2 * count(MemberHealth::kUnresponsive) <= std::ssize(health))
+    return health;
+  for (size_t member = 0; member < health.size(); ++member) {
+    if (health[member] != MemberHealth::kUnresponsive) continue;
+    if (!HasQuorum(member, kSlowDiskPatience)) return Health();  // That took a while.
+    health[member] = MemberHealth::kUp;
+  }
+  return health;
 }
 
 bool EtcdAdmin::IsAt(const json& listed, size_t member) const {

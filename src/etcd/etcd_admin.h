@@ -8,14 +8,19 @@
 
 namespace needlepoint::etcd {
 
+inline constexpr Nanos kSlowDiskPatience = 5 * kSecond;  // For a read.
+
 // Each call runs the loop until it has its answer. "Self" is the guard's own member.
 class EtcdAdmin {
  public:
   EtcdAdmin(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls);
 
   // Whether the member can serve a linearizable read.
-  bool HasQuorum(size_t member) { return QuorumTerm(member).has_value(); }
-  std::optional<uint64_t> QuorumTerm(size_t member);  // The term in which it has served one.
+  bool HasQuorum(size_t member, Nanos patience = 0) {
+    return QuorumTerm(member, patience).has_value();
+  }
+  // The term in which it has served one.
+  std::optional<uint64_t> QuorumTerm(size_t member, Nanos patience = 0);
 
   // Returns once the member has applied every earlier write, which a read does not prove.
   absl::Status CatchUp(size_t member, Nanos patience = 0);
@@ -23,6 +28,8 @@ class EtcdAdmin {
   // Every member's guard, in order.
   GuardStates AskGuards();
   std::vector<MemberHealth> Health();
+  // For an operator. If no member is quick enough, those that their guards run get longer.
+  std::vector<MemberHealth> PatientHealth();
   EtcdHealth& health() { return health_; }
 
   std::vector<std::string> DamagedAt(size_t member);  // Some keys, as its guard says.

@@ -14,6 +14,7 @@ class Audit {
 
   Audit(runtime::EventLoop& loop, const EtcdOptions& options, const net::Tls& tls, size_t member);
 
+  void WaitForPages(Nanos patience) { patience_ = patience; }
   void Distrust(size_t witness) { std::erase(witnesses_, witness); }
   void TakeAsWitness(std::filesystem::path stopped_database) {
     disk_ = std::move(stopped_database);
@@ -44,7 +45,7 @@ class Audit {
 
   runtime::EventLoop& loop_;
   const size_t member_;
-  const Nanos patience_;
+  Nanos patience_;
   std::vector<net::HttpClient> clients_;
   std::vector<size_t> witnesses_;
   std::vector<Nanos> silent_until_;

@@ -22,6 +22,8 @@ struct BackupHeader {
   bool attached = false;
   // The store's, up to then: see archive/inventory.h. Earlier releases wrote none.
   std::set<uint64_t> lineages;
+  // The first whose results the store had, and the end of them. Releases up to 0.8.0 wrote none.
+  std::pair<Window, Window> stored_windows;
 };
 
 using TakeAttachment = std::function<absl::Status(std::string_view bytes)>;

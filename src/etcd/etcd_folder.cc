@@ -1,6 +1,7 @@
 #include "etcd/etcd_folder.h"
 
 #include <absl/strings/ascii.h>
+#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -102,6 +103,16 @@ absl::Status CheckEtcdPlace(const EtcdOptions& options) {
 std::optional<fs::path> FindStrayData(const EtcdOptions& options) {
   const std::map<fs::path, LogState> logs = LogsBeside(options);
   return logs.empty() ? std::nullopt : std::optional(logs.begin()->first);
+}
+
+std::optional<std::string> WriteFaultOf(const fs::path& folder) {
+  const fs::path trial = folder / "write-trial.tmp";
+  const Descriptor file(open(trial.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  const int error = file.is_open() ? 0 : errno;
+  unlink(trial.c_str());
+  if (error == EROFS) return "is read-only";
+  if (error != ENOSPC && error != EDQUOT && error != EIO) return std::nullopt;
+  return "takes no new file: " + std::generic_category().message(error);
 }
 
 absl::Status CheckDataIsUsable(const EtcdOptions& options) {

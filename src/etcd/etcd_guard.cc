@@ -1,7 +1,6 @@
 #include "etcd/etcd_guard.h"
 
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include <algorithm>
 
@@ -417,8 +416,8 @@ class Guard {
   }
 
   bool HasRoom() {
-    if (access(options_.folder.c_str(), W_OK) != 0 && errno == EROFS) {
-      Notice(fmt::format("waiting, as {} is read-only", options_.folder.string()));
+    if (const std::optional<std::string> fault = WriteFaultOf(options_.folder)) {
+      Notice(fmt::format("waiting, as {} {}", options_.folder.string(), *fault));
       return false;
     }
     if (fs::space(options_.folder).available >= kMinFreeBytes) return true;

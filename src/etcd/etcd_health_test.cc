@@ -4,7 +4,9 @@
 
 #include <boost/asio/write.hpp>
 
+#include "etcd/etcd_admin.h"
 #include "etcd/test_etcd.h"
+#include "etcd/test_member.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -76,6 +78,28 @@ TEST_F(RefusingGuardTest, IsNotJudgedByTheEndOfTheOneBefore) {
   EXPECT_TRUE(SeemsToHaveEnded());
   AnswerOnce();
   EXPECT_FALSE(SeemsToHaveEnded());
+}
+
+TEST(SlowMemberTest, IsUpForAnOperatorThoughItsFirstReadTookTooLong) {
+  TestEtcd etcd;
+  runtime::EventLoop loop;
+  etcd.options.members = {{.address = etcd.FreeAddress(), .guard = etcd.FreeAddress()}};
+  FakeMember member;
+  member.script[QuorumProbe().target] = [&](const FakeMember::Caller& caller) {
+    if (member.asked[QuorumProbe().target].size() == 1) return member.held.push_back(caller);
+    loop.AfterWall(1'200 * kMillisecond, [&member, caller] { member.Answer(caller); });
+  };
+  member.listener = net::Listener::Open(loop.io(), etcd.options.members[0].address, nullptr,
+                                        [&](auto caller) { member.Accept(caller); })
+                        .value();
+  const std::string answer =
+      GuardAnswer({.cluster_id = etcd.options.cluster_id, .serving = true}, {});
+  const auto guard =
+      net::Listener::Open(loop.io(), etcd.options.members[0].guard, nullptr, [&](auto line) {
+        net::asio::async_write(*line, net::asio::buffer(answer), [line](auto, auto) {});
+      });
+  EtcdAdmin admin(loop, etcd.options, nullptr);
+  EXPECT_EQ(admin.PatientHealth(), std::vector{MemberHealth::kUp});
 }
 
 }  // namespace

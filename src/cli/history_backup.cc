@@ -82,7 +82,8 @@ absl::StatusOr<archive::Inventory> InventoryForBackup(const deploy::ClusterFile&
 
 // Its segments lack the windows that were still in the store.
 absl::Status CheckStoreIsNoLastCopy(const std::filesystem::path& backup,
-                                    const etcd::BackupHeader& header, const archive::Windows& lost) {
+                                    const etcd::BackupHeader& header,
+                                    const archive::Windows& lost) {
   const auto [first, end] = header.stored_windows;
   if (!intersects(lost, archive::Span(first, end))) return absl::OkStatus();
   return Refusal(backup, "history that the planners have lost in its copy of the store",

@@ -201,8 +201,9 @@ absl::Status Status(const StatusOptions& options) {
   // Without the store, the file's nodes are shown.
   self->FollowPlans(timeout, deploy::ClusterFile::Moves::kPast).IgnoreError();
   NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
-  const std::vector<etcd::MemberHealth> members =
-      cluster.memory_store ? std::vector<etcd::MemberHealth>() : self->store_admin().PatientHealth();
+  const std::vector<etcd::MemberHealth> members = cluster.memory_store
+                                                      ? std::vector<etcd::MemberHealth>()
+                                                      : self->store_admin().PatientHealth();
   ordered_json processes = ordered_json::array();
   bool store_serves = cluster.memory_store;
   for (const deploy::NodeName& node : deploy::ListNodes(self->cluster())) {

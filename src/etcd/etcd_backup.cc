@@ -20,9 +20,13 @@
 namespace needlepoint::etcd {
 
 void to_json(nlohmann::json& json, const BackupHeader& header) {
-  json = {{"cluster_id", header.cluster_id}, {"cluster_file", header.cluster_file},
-          {"local", header.local},           {"time", header.time},
-          {"attached", header.attached},     {"lineages", header.lineages}, {"stored_windows", header.stored_windows}};
+  json = {{"cluster_id", header.cluster_id},
+          {"cluster_file", header.cluster_file},
+          {"local", header.local},
+          {"time", header.time},
+          {"attached", header.attached},
+          {"lineages", header.lineages},
+          {"stored_windows", header.stored_windows}};
 }
 
 // Releases up to 0.6.0 wrote no `attached`.
@@ -33,7 +37,7 @@ void from_json(const nlohmann::json& json, BackupHeader& header) {
             json.at("time"),
             json.value("attached", false),
             json.value("lineages", std::set<uint64_t>()),
- json.value("stored_windows", std::pair<Window, Window>())};
+            json.value("stored_windows", std::pair<Window, Window>())};
 }
 
 namespace {
@@ -250,7 +254,8 @@ absl::StatusOr<uint64_t> SaveBackup(runtime::EventLoop& loop, const EtcdOptions&
   absl::Status failure =
       absl::UnavailableError("the store has no quorum: see `needlepoint status`");
   for (size_t member = 0; member < options.members.size(); ++member) {
-    if (!admin.HasQuorum(member, kSlowDiskPatience) || !admin.CatchUp(member, kPatience).ok()) continue;
+    if (!admin.HasQuorum(member, kSlowDiskPatience) || !admin.CatchUp(member, kPatience).ok())
+      continue;
     Audit audit(loop, options, tls, member);
     audit.WaitForPages(kSlowDiskPatience);
     failure = audit.Continue(kNever);

@@ -30,8 +30,8 @@ absl::Status CheckEtcdPlace(const EtcdOptions& options);
 // A folder beside this one with the data of a member of another host, as after disks were swapped.
 std::optional<std::filesystem::path> FindStrayData(const EtcdOptions& options);
 
-// Why the folder's disk takes no new file, as in "is read-only". Only a write shows that: a disk that
-// has failed may still be mounted for writing, and one without inodes has free bytes.
+// Why the folder's disk takes no new file, as in "is read-only". Only a write shows that: a disk
+// that has failed may still be mounted for writing, and one without inodes has free bytes.
 std::optional<std::string> WriteFaultOf(const std::filesystem::path& folder);
 
 // Bad input if etcd could not open one of the data's files.

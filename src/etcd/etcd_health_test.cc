@@ -89,9 +89,10 @@ TEST(SlowMemberTest, IsUpForAnOperatorThoughItsFirstReadTookTooLong) {
     if (member.asked[QuorumProbe().target].size() == 1) return member.held.push_back(caller);
     loop.AfterWall(1'200 * kMillisecond, [&member, caller] { member.Answer(caller); });
   };
-  member.listener = net::Listener::Open(loop.io(), etcd.options.members[0].address, nullptr,
-                                        [&](auto caller) { member.Accept(caller); })
-                        .value();
+  member.listener =
+      net::Listener::Open(loop.io(), etcd.options.members[0].address, nullptr, [&](auto caller) {
+        member.Accept(caller);
+      }).value();
   const std::string answer =
       GuardAnswer({.cluster_id = etcd.options.cluster_id, .serving = true}, {});
   const auto guard =

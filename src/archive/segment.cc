@@ -231,9 +231,13 @@ absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, con
                      ending);
 }
 
+absl::StatusOr<delivery::Batch> ReadSegment(const Segment& segment, const Wanted& wanted,
+                                            Window end, size_t max_bytes, const Ending& ending) {
+  return ReadRecords(ReaderOf(segment.bytes), segment.id, wanted, end, max_bytes, ending);
+}
+
 absl::StatusOr<delivery::Batch> EventsOf(const Segment& segment, Window first, Window end) {
-  return ReadRecords(ReaderOf(segment.bytes), segment.id, {delivery::kEventLog, {}, first}, end,
-                     SIZE_MAX, {});
+  return ReadSegment(segment, {delivery::kEventLog, {}, first}, end, SIZE_MAX, {});
 }
 
 }  // namespace needlepoint::archive

@@ -67,6 +67,8 @@ absl::StatusOr<Segment> CheckSegment(std::string bytes);
 absl::StatusOr<delivery::Batch> ReadSegment(Disk& disk, const SegmentId& id, const Wanted& wanted,
                                             Window end, size_t max_bytes,
                                             const Ending& ending = {});
+absl::StatusOr<delivery::Batch> ReadSegment(const Segment& segment, const Wanted& wanted,
+                                            Window end, size_t max_bytes, const Ending& ending);
 
 // Its alert events in [first, end).
 absl::StatusOr<delivery::Batch> EventsOf(const Segment& segment, Window first, Window end);

@@ -117,6 +117,7 @@ void PlannerNode::Receive(protocol::NodeId from, protocol::Message message, size
   } else if (const auto* fetch = std::get_if<protocol::FetchSegment>(&message)) {
     archive_.Serve(from, *fetch);
   } else if (auto* part = std::get_if<protocol::SegmentPart>(&message)) {
+    borrower_.Receive(*part);
     archiver_.Receive(std::move(*part));
   } else if (auto* recorded = std::get_if<protocol::RecordingReport>(&message)) {
     if (from.role == protocol::Role::kSwitch && recording_reader_)

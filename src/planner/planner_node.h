@@ -5,6 +5,7 @@
 
 #include "archive/alert_ledger.h"
 #include "archive/archiver.h"
+#include "archive/borrower.h"
 #include "archive/seat_ledger.h"
 #include "control/enrollment.h"
 #include "control/rebuilder.h"
@@ -63,6 +64,7 @@ class PlannerNode : public runtime::Node {
   delivery::Feed& results() { return results_; }
   delivery::Feed& events() { return events_; }
   archive::Archive& archive() { return archive_; }
+  archive::Borrower& borrower() { return borrower_; }
   const archive::Archiver& archiver() const { return archiver_; }
 
  private:
@@ -89,6 +91,7 @@ class PlannerNode : public runtime::Node {
   delivery::Alerter alerter_{context_, calendar_, latest_, results_};
   delivery::Janitor janitor_;
   archive::Archive archive_;
+  archive::Borrower borrower_{context_, archive_};
   archive::SeatLedger seats_;
   archive::AlertLedger ledger_;
   archive::Archiver archiver_;

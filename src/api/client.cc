@@ -19,6 +19,7 @@ constexpr Nanos kFirstPatience = 2 * kSecond;
 constexpr Nanos kPatiencePerMegabyte = 100 * kSecond;
 constexpr std::chrono::milliseconds kProbeInterval{250};
 constexpr size_t kRequestIdBytes = 16;
+constexpr int kBadGateway = 502;
 
 std::string Target(const std::vector<std::string>& path, const QueryString& query) {
   namespace urls = boost::urls;
@@ -160,7 +161,8 @@ absl::StatusOr<std::string> Client::Attempt(const net::HttpRequest& request, Nan
   cancel();
   if (cancel_probe) cancel_probe();
   reached_ |= !absl::IsUnavailable(response->status());
-  const bool answered = response->ok();
+  // A proxy's word that one planner is down must not hide what another has said.
+  const bool answered = response->ok() && (*response)->status != kBadGateway;
   absl::StatusOr<std::string> body = BodyOf(*std::move(response));
   if (answered) refusal_ = body.status();
   return body;

@@ -9,11 +9,13 @@ namespace needlepoint::api {
 
 Reply AnswerEarly(Call& call, AccessControl& access_control, uint32_t planner,
                   const std::vector<NodeHealth>& nodes) {
+  call.opens_stream = Routes::IsStream(call.path);
   const std::optional<Reply> file = WebFileReply(call.path);
   const Access needed = file ? Access::kAnyone : Access::kRead;
   if (auto refusal = access_control.Check(call, needed, net::SteadyNow())) return *refusal;
   const bool reads = call.method == "GET";
   if (reads && file) return *file;
+  if (reads && call.path == "/v1/windows") return Reply::Of({{"windows", Json::array()}});
   if (!reads || !LacksStore(nodes) || (call.path != "/v1/status" && call.path != "/metrics")) {
     return Reply::Error(absl::UnavailableError("this planner has not started yet"));
   }

@@ -6,7 +6,7 @@
 
 namespace needlepoint::api {
 
-// The page, and of the status and the metrics only the health. All else is unavailable.
+// The page, no windows, and of the status and the metrics only the health. All else is unavailable.
 Reply AnswerEarly(Call& call, AccessControl& access_control, uint32_t planner,
                   const std::vector<NodeHealth>& nodes);
 

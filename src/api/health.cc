@@ -82,15 +82,19 @@ Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& c
         "This planner is cut off from the store, which another one reaches.");
     return health;
   }
-  size_t owed = 0;
+  // A query with long windows may owe nothing since the results stopped, so it proves nothing.
+  Window newest_owed = -1;
+  Window newest_result = -1;
   std::vector<std::string> overdue;
   for (const store::Catalog::Query& query : catalog.queries) {
     if (!due || *due > query.last_window) continue;
     const Window last_due = query.period.LastThrough(*due);
     if (last_due < std::max(query.first_window, known_from)) continue;
-    ++owed;
-    const auto latest = latest_results.find(query.name);
-    if (latest == latest_results.end() || latest->second < last_due) overdue.push_back(query.name);
+    const auto found = latest_results.find(query.name);
+    const Window latest = found == latest_results.end() ? -1 : found->second;
+    if (latest < last_due) overdue.push_back(query.name);
+    newest_owed = std::max(newest_owed, last_due);
+    newest_result = std::max(newest_result, latest);
   }
   Health health{.nodes = nodes, .results_stopped = true, .overdue_queries = std::ssize(overdue)};
   std::vector<std::string>& problems = health.problems;
@@ -98,8 +102,8 @@ Health JudgeHealth(const std::vector<NodeHealth>& nodes, const store::Catalog& c
     problems.emplace_back("Results have stopped: the store has no quorum.");
   } else if (NoneUp(nodes, "stream")) {
     problems.emplace_back("Results have stopped: no stream node is up.");
-  } else if (owed > 0 && overdue.size() == owed) {
-    problems.emplace_back("Results have stopped: every query's are overdue.");
+  } else if (newest_result < newest_owed) {
+    problems.emplace_back("Results have stopped: all that were last due are overdue.");
   } else {
     health.results_stopped = false;
     if (!overdue.empty())

@@ -50,6 +50,15 @@ TEST_F(HealthTest, OverdueResultsAreSeenThoughEveryNodeAnswers) {
   EXPECT_EQ(Judge().overdue_queries, 2);
 }
 
+TEST_F(HealthTest, ALongQueryThatOwesNothingSinceHidesNoStop) {
+  catalog_.queries.push_back({.name = "long", .period = {8}});
+  latest_ = {{"one", 9}, {"two", 9}, {"long", 7}};
+  EXPECT_TRUE(Judge().results_stopped);
+  EXPECT_EQ(Judge().overdue_queries, 2);
+  latest_ = {{"one", 10}, {"two", 10}};
+  EXPECT_THAT(Judge().problems, ElementsAre("Results are overdue: long."));
+}
+
 TEST_F(HealthTest, APlannerThatIsCutOffBlamesNeitherTheStoreNorTheResults) {
   nodes_[0].state = nodes_[1].state = nodes_[2].state = "unresponsive";
   nodes_.push_back(

@@ -102,11 +102,14 @@ void AddPlanner(Families& out, const planner::PlannerNode& node, const ResultBoa
   }
 }
 
-void AddDrops(Families& out, const planner::PlannerNode& node, const Topology& topology) {
-  for (const auto& [id, frames] : node.dropped_by_switch()) {
-    if (id >= topology.switches.size()) continue;
-    out.Add("switch_dropped_frames_total", "Frames that found a live switch's rings full.", frames,
-            {{"switch", query::EscapeText(topology.switches[id].name)}});
+// A switch that has moved had another id, and a series may come only once.
+void AddDrops(Families& out, const planner::PlannerNode& node, const control::Snapshot& snapshot) {
+  const plan::Members& members = snapshot.plan->members;
+  for (const uint32_t id : members.SwitchesIn(snapshot.Present(node.calendar().Current()))) {
+    const auto frames = node.dropped_by_switch().find(id);
+    if (frames == node.dropped_by_switch().end()) continue;
+    out.Add("switch_dropped_frames_total", "Frames that found a live switch's rings full.",
+            frames->second, {{"switch", query::EscapeText(members.topology.switches[id].name)}});
   }
 }
 
@@ -249,7 +252,7 @@ std::string FormatMetrics(const planner::PlannerNode& node, const ResultBoard& r
   if (snapshot != nullptr && !caller.IsLimited()) {
     AddBudget(out, plan::ConfigFor(node.context().cluster.config, snapshot->plan->members));
     AddSwitches(out, node.context().cluster, results, *snapshot, node.calendar().Current());
-    AddDrops(out, node, snapshot->plan->members.topology);
+    AddDrops(out, node, *snapshot);
     out.Add("queries_failed", "Stored queries that no longer compile or fit.",
             snapshot->catalog.failed.size());
   }

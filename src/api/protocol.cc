@@ -20,6 +20,8 @@ constexpr std::pair<StatusCode, int> kHttpStatuses[] = {
     {StatusCode::kInvalidArgument, 431},    {StatusCode::kDataLoss, 500},
     {StatusCode::kFailedPrecondition, 500}, {StatusCode::kUnavailable, 429},
     {StatusCode::kUnavailable, 503},        {StatusCode::kAlreadyExists, 409}};
+constexpr int kRequestTimeout = 408;
+constexpr int kServerError = 500;
 constexpr int kUnavailable = 503;
 
 // Stops at once on a body that would take far more memory or stack than its size.
@@ -248,7 +250,12 @@ absl::Status ParseError(int http_status, std::string_view body) {
       std::ranges::find(kHttpStatuses, http_status, &std::pair<StatusCode, int>::second);
   const Json json = Json::parse(body, nullptr, false);
   const bool explained = json.contains("error") && json["error"].is_string();
-  return {found == std::end(kHttpStatuses) ? StatusCode::kUnknown : found->first,
+  const bool is_known = found != std::end(kHttpStatuses);
+  // A proxy answers so in place of a planner that it cannot reach.
+  const bool is_no_answer =
+      http_status == kRequestTimeout || (http_status >= kServerError && !(is_known && explained));
+  const StatusCode code = is_known ? found->first : StatusCode::kUnknown;
+  return {is_no_answer ? StatusCode::kUnavailable : code,
           explained ? json["error"].get<std::string>() : fmt::format("HTTP {}", http_status)};
 }
 

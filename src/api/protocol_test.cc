@@ -12,5 +12,14 @@ TEST(ParseAnswer, RefusesAWindowThatIsNotAWholeNumber) {
   EXPECT_FALSE(ParseAnswer(json).ok());
 }
 
+TEST(ParseError, TakesAProxysErrorForNoAnswer) {
+  for (const int status : {408, 500, 502, 503, 504, 521})
+    EXPECT_TRUE(absl::IsUnavailable(ParseError(status, "<html>"))) << status;
+  EXPECT_TRUE(absl::IsUnavailable(ParseError(502, R"({"error": "no upstream"})")));
+  const absl::Status damage = absl::DataLossError("a record is damaged");
+  EXPECT_EQ(ParseError(HttpStatusOf(damage), FormatError(damage)), damage);
+  EXPECT_TRUE(absl::IsNotFound(ParseError(404, "<html>")));
+}
+
 }  // namespace
 }  // namespace needlepoint::api

@@ -154,10 +154,16 @@ void Routes::RecallLongResults() {
   }
 }
 
+bool Routes::IsStream(const std::string& path) {
+  const Route* route = FindRoute(path);
+  return route != nullptr &&
+         (route->handler == &Routes::Results || route->handler == &Routes::Events);
+}
+
 std::optional<Reply> Routes::Screen(Call& call) {
   const Route* route = FindRoute(call.path);
   if (route != nullptr) {
-    call.opens_stream = route->handler == &Routes::Results || route->handler == &Routes::Events;
+    call.opens_stream = IsStream(call.path);
     call.is_public = route->access == Access::kAnyone;
     call.writes = route->access >= Access::kWrite;
   }

@@ -30,6 +30,7 @@ class Routes {
     bool heeds_label = false;  // Or else a token that is limited to one is refused.
   };
   static const std::vector<Route>& All();
+  static bool IsStream(const std::string& path);
 
   Routes(planner::PlannerNode& node, AccessControl access_control, NodeSource nodes,
          const Outputs& outputs, std::filesystem::path revoked_tokens = {},

@@ -92,6 +92,26 @@ TEST_F(OddSwitchTest, OneWhoseNameResultsEscapeIsMissingInTheMetrics) {
   EXPECT_THAT(metrics, HasSubstr(R"(switch_missing{switch="k\\xf6ln"} 1)"));
 }
 
+TEST_F(OddSwitchTest, OneThatHasMovedHasOneSeriesOfDrops) {
+  const std::string name = cluster_.topology.switches.at(0).name;
+  Start();
+  const Outputs outputs;
+  Routes routes(Node(), AccessControl(false, std::nullopt), nullptr, outputs);
+  Node().Receive({protocol::Role::kSwitch, 0}, protocol::WatchPlans{.dropped = 7}, 0);
+  const control::NodeChange move{protocol::Role::kSwitch, name, "127.0.0.1:9", "ams"};
+  ASSERT_EQ(Submit({.nodes = {move}}).status(), absl::OkStatus());
+  time_.RunFor(5 * kLength);
+  const uint32_t id = Latest()->plan->members.SwitchesNamed(name, kFirst + 5).at(0);
+  ASSERT_NE(id, 0);
+  Node().Receive({protocol::Role::kSwitch, id}, protocol::WatchPlans{.dropped = 1'000}, 0);
+  std::string metrics;
+  routes.Answer({.method = "GET", .path = "/metrics"}, [&](Reply reply) { metrics = reply.body; });
+  time_.RunFor(kSecond);
+  const std::string series = fmt::format(R"(dropped_frames_total{{switch="{}"}} )", name);
+  EXPECT_THAT(metrics, HasSubstr(series + "1000\n"));
+  EXPECT_EQ(metrics.find(series), metrics.rfind(series));
+}
+
 class RelabelledQueryTest : public RoutesTest {
  protected:
   void CommitFor(const std::string& customer, Window window, int64_t value) {

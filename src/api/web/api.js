@@ -4,7 +4,7 @@ const TIMEOUT_MS = 20_000;
 const SILENCE_MS = 8_000; // Even a quiet stream gets an id four times a second.
 const CHANGE_TRIES = 3;
 const RETRY_MS = 1_000;
-const IN_DOUBT = [0, 503]; // No answer, or none from the store.
+const IN_DOUBT = [0, 502, 503, 504]; // No answer, or none from the store.
 const TOKEN_KEY = "token"; // In sessionStorage, so it goes when the tab closes.
 
 export class ApiError extends Error {
@@ -32,8 +32,10 @@ async function send(path, options) {
   const response = await fetch(`v1/${path}`, { ...options, headers }).catch(() => {
     throw new ApiError(0, "the planner does not answer; every planner serves this page");
   });
-  if (!response.ok) throw new ApiError(response.status, (await response.json()).error);
-  return response;
+  if (response.ok) return response;
+  const { error } = await response.json().catch(() => ({}));
+  if (error) throw new ApiError(response.status, error);
+  throw new ApiError(0, `a proxy answers with HTTP ${response.status} in place of the planner`);
 }
 
 async function call(path, options, timeout = TIMEOUT_MS) {

@@ -41,7 +41,7 @@ void Borrower::BorrowFirst() {
     return contains(inventory.lineage.ValidIn(segment->id), first);
   });
   if (kept != unfinished_.end()) {
-    const SharedSegment segment = *kept;
+    const SharedSegment segment = std::move(*kept);
     unfinished_.erase(kept);
     return ReadFirst(segment);
   }

@@ -37,7 +37,7 @@ query nets [group_alerts_by = "ip.dst/24"] {
 }
 query flood { packets | filter ip.proto == 17 | reduce n = count() by ip.dst | filter n > 2000 }
 """
-# pmacct sends counters only every 20 s, and no alert could end between the faults if it awaited them.
+# pmacct sends counters only every 20 s, so an alert that awaited them would not end in time.
 CONFIG = '[captures]\nrepeats = "count"\n[sampling.unsampled_ports]\npmacct = [0x3fffffff]\n'
 SPREAD = "query spread { packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst }"
 # The clocks of the sender and the switches cannot agree to the packet, so a boundary is left quiet.

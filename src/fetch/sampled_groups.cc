@@ -1,7 +1,8 @@
 // A step that adds a leaf's keys up into groups, as a count by a looked-up column does.
 //
-// Any number of keys may have had no sample, so their bounds have no finite sum. But a group's sum of
-// estimates is an estimate like a key's. So such a step runs on the estimates, and is widened once.
+// Any number of keys may have had no sample, so their bounds have no finite sum. But a group's sum
+// of estimates is an estimate like a key's. So such a step runs on the estimates, and is widened
+// once.
 #include <optional>
 
 #include "bounds/operators.h"
@@ -61,7 +62,8 @@ std::optional<Grouping> GroupingOf(const std::vector<query::Step>& all,
   for (size_t i = 0; const query::Aggregate& aggregate : all[path.back()].aggregates) {
     const size_t column = reduce.items.size() + i++;
     const size_t measure =
-        std::ranges::find(measures, aggregate.argument.column, &query::Column::name) - measures.begin();
+        std::ranges::find(measures, aggregate.argument.column, &query::Column::name) -
+        measures.begin();
     if (aggregate.fold > query::Fold::kSum) {
       split::CollectColumns(aggregate.argument, read);
       continue;
@@ -72,8 +74,9 @@ std::optional<Grouping> GroupingOf(const std::vector<query::Step>& all,
     grouping.sums.emplace_back(column, measure);
     const std::string name = SampledPartOf(aggregate.name);
     reduce.columns.push_back({name, Type::kNumber, true});
-    reduce.aggregates.push_back({name, query::Fold::kSum,
-                                 split::ColumnExpr(SampledPartOf(measures[measure].name), Type::kNumber)});
+    reduce.aggregates.push_back(
+        {name, query::Fold::kSum,
+         split::ColumnExpr(SampledPartOf(measures[measure].name), Type::kNumber)});
   }
   for (size_t i = 0; i < measures.size(); ++i) {
     if (Adds(table.measures[i]) && read.contains(measures[i].name)) return std::nullopt;
@@ -82,7 +85,8 @@ std::optional<Grouping> GroupingOf(const std::vector<query::Step>& all,
 }
 
 // Where the reader's leaf is read only by such a step, this puts the step's bounded rows in
-// `leaves`, and turns it into their leaf. `steps` are the query's, and are copied at the first change.
+// `leaves`, and turns it into their leaf. `steps` are the query's, and are copied at the first
+// change.
 void AddUpSampledGroups(const bounds::SplitQuery& query, uint32_t leaf, KeyedReader& reader,
                         Assume assume, std::optional<std::vector<query::Step>>& steps,
                         std::vector<bounds::Relation>& leaves, bounds::Work& work) {

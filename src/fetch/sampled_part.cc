@@ -75,8 +75,7 @@ int64_t SampledPart::Most(int64_t estimate, size_t measure, bool of_many_keys) c
   const bounds::SampledBounds& bounds = all.bounds[measure];
   const int64_t undated = (of_many_keys ? all.all_undated : all.undated)[measure];
   const auto with_each_up_to = [&](int64_t each) {
-    return bounds.Most(
-        AtMostMaxSum(bounds::Wide{all.lost} * each + estimate + undated), each);
+    return bounds.Most(AtMostMaxSum(bounds::Wide{all.lost} * each + estimate + undated), each);
   };
   const uint32_t rung = RungOver(all.longest);
   const int64_t usual = MostInAPacket(table_.measures[measure], rung);
@@ -89,8 +88,8 @@ int64_t SampledPart::Most(int64_t estimate, size_t measure, bool of_many_keys) c
 }
 
 // What is unseen is taken to be an estimate too, which allows for more than if it were exact.
-Estimate SampledPart::Widen(const Estimate& estimate, const Counts& estimated,
-                            const Tally& tally, bool of_many_keys) const {
+Estimate SampledPart::Widen(const Estimate& estimate, const Counts& estimated, const Tally& tally,
+                            bool of_many_keys) const {
   Estimate wide{estimate.seen, tally.unknown()};
   for (size_t i = 0; i < wide.seen.size(); ++i) {
     if (!Adds(table_.measures[i])) continue;
@@ -98,7 +97,8 @@ Estimate SampledPart::Widen(const Estimate& estimate, const Counts& estimated,
     const int64_t each = MostInAPacket(table_.measures[i], RungOver(totals().longest));
     const int64_t fewest = totals().bounds[i].Fewest(sampled, each);
     wide.seen[i] -= sampled - fewest;
-    const int64_t most = Most(AtMostMaxSum(bounds::Wide{sampled} + estimate.unseen[i]), i, of_many_keys);
+    const int64_t most =
+        Most(AtMostMaxSum(bounds::Wide{sampled} + estimate.unseen[i]), i, of_many_keys);
     if (estimate.seen[i] < tally.unknown()[i])
       wide.unseen[i] = std::min<uint64_t>(most - fewest, wide.unseen[i]);
   }

@@ -45,7 +45,7 @@ class SampledRunTest : public testing::Test {
                          .tables = {{.match = {{}},
                                      .keys = {{Field::kIpDst}},
                                      .measures = {{}, {query::Fold::kSum, {Field::kFrameLen}}},
-                                     .regions = {std::move(region)}}},
+                                     .regions = {region}}},
                          .views = {{.id = 1, .tap = 1, .regions = {0}}}});
     ASSERT_EQ(program::Place(*program, {}), absl::OkStatus());
     setup_.layouts = {{program, query}};
@@ -186,7 +186,8 @@ TEST_F(SampledRunTest, ADoubtThatSamplesLeaveShowsBesideAMissingSwitch) {
 TEST_F(SampledRunTest, KeysThatAnExactSwitchCannotNameAreNotBlamedOnSampling) {
   Install(20'000, "", {.cells = 2});
   const query::Result result = Answer(std::vector<Host>(12, {.exact = 11'000}));
-  EXPECT_GT(std::ranges::count(result.affected, query::Reason::kOverflow, &query::Affected::reason), 0);
+  EXPECT_GT(std::ranges::count(result.affected, query::Reason::kOverflow, &query::Affected::reason),
+            0);
 }
 
 TEST_F(SampledRunTest, KnownBugPacketsThatPassTwoRoutersCountOnce) {
@@ -197,9 +198,9 @@ TEST_F(SampledRunTest, KnownBugPacketsThatPassTwoRoutersCountOnce) {
 
 TEST_F(SampledRunTest, ASumOfManyKeysIsAsNarrowAsOneKey) {
   Install(0, "", {.cells = 4'096, .spill_quota = 10'000});
-  auto query = std::make_shared<bounds::SplitQuery>(bounds::SplitAtReduces(
-      "packets | reduce n = count(), bytes = sum(frame.len) by ip.dst"
-      " | reduce n = sum(n) by net = prefix(ip.dst, 24)"));
+  auto query = std::make_shared<bounds::SplitQuery>(
+      bounds::SplitAtReduces("packets | reduce n = count(), bytes = sum(frame.len) by ip.dst"
+                             " | reduce n = sum(n) by net = prefix(ip.dst, 24)"));
   query->leaves[0].view = query->leaves[0].tap = 1;
   setup_.layouts[0].query = query;
   std::vector<Host> hosts(256, {10, 500});
@@ -207,17 +208,30 @@ TEST_F(SampledRunTest, ASumOfManyKeysIsAsNarrowAsOneKey) {
   for (size_t host = 0; host < 100; ++host) told_.undated.push_back({PacketTo(host), kOneIn});
   const query::Result result = Answer(hosts);
   for (const int64_t undated : {0, 20'000}) {
-    const query::Result truth{.window = result.window, .columns = result.columns,
-                              .rows = {{Prefix::V4(0x0a000000).Truncated(24), 256 * 1'020 + undated},
-                                       {Prefix::V4(0x0a000100).Truncated(24), 100},
-                                       {Prefix::V4(0x0a000200).Truncated(24), 1'000}}};
+    const query::Result truth{
+        .window = result.window,
+        .columns = result.columns,
+        .rows = {{Prefix::V4(0x0a000000).Truncated(24), 256 * 1'020 + undated},
+                 {Prefix::V4(0x0a000100).Truncated(24), 100},
+                 {Prefix::V4(0x0a000200).Truncated(24), 1'000}}};
     EXPECT_EQ(reference::FindFault(result, truth), std::nullopt);
   }
-  EXPECT_THAT(result.rows, testing::Contains(query::Row{Prefix::V4(0x0a000100).Truncated(24), 100}));
+  EXPECT_THAT(result.rows,
+              testing::Contains(query::Row{Prefix::V4(0x0a000100).Truncated(24), 100}));
   for (const query::Affected& entry : result.affected) {
     const query::Range& range = entry.bounds.at("n");
     EXPECT_LT(range.high.value_or(kNever) - range.low.value(), 100'000);
   }
+}
+
+TEST_F(SampledRunTest, KnownBugASumOfAComputedValueOverManyKeysHasAnUpperBound) {
+  Install(0);
+  auto query = std::make_shared<bounds::SplitQuery>(bounds::SplitAtReduces(
+      "packets | reduce n = count(), bytes = sum(frame.len) by ip.dst | reduce n = sum(2 * n)"));
+  query->leaves[0].view = query->leaves[0].tap = 1;
+  setup_.layouts[0].query = query;
+  const query::Range range = Answer({{0, 50'000}}).affected.at(0).bounds.at("n");
+  KNOWN_BUG(EXPECT_LT(range.high.value_or(kNever), 1'000'000));
 }
 
 TEST_F(SampledRunTest, AResultSaysHowManyWindowsAwaitCounters) {

@@ -10,8 +10,8 @@
 
 namespace needlepoint::node {
 
-// Whether the switch is sampled, and must wait until every node can read its answers. A member waits
-// only once it `answers_probes`, or it would hold the level down itself.
+// Whether the switch is sampled, and must wait until every node can read its answers. A member
+// waits only once it `answers_probes`, or it would hold the level down itself.
 bool AwaitsUpgrade(const deploy::ClusterFile& file, const deploy::SwitchEntry& entry,
                    const plan::Members& members, bool answers_probes);
 
@@ -30,7 +30,7 @@ class SampledInput {
                      const std::shared_ptr<past::Agent>& recorder = nullptr) const;
 
   void NoteLevel(uint32_t level) const { *level_ = level; }  // The cluster's, as it changes.
-  switches::DelayByWindow Delay() const;  // For late samples.
+  switches::DelayByWindow Delay() const;                     // For late samples.
   std::vector<std::string> Problems() const;
 
  private:

@@ -112,7 +112,8 @@ TEST_F(AccountingTest, SlowCountersConfirmOrDoubtTheWindowsBeforeThem) {
   const Window sound = SealNext().window;
   while (SealNext().earlier.confirmed_until <= sound) ASSERT_LE(sealed.back().window, sound + 11);
   EXPECT_LE(sealed.back().earlier.confirmed_from, sound);
-  for (const Sealed& window : sealed) EXPECT_TRUE(window.partial || window.earlier.short_from == kNever);
+  for (const Sealed& window : sealed)
+    EXPECT_TRUE(window.partial || window.earlier.short_from == kNever);
   ports[1].kept = 0;
   const Sealed wrong = Wait(9);
   ports[1].kept = 1;
@@ -162,9 +163,19 @@ TEST_F(AccountingTest, SamplesThatExceedTheirCountersCountOnlyInPart) {
   ports[1].kept = 4;
   EXPECT_FALSE(SealNext().checked);
   SealNext();
-  EXPECT_TRUE(std::ranges::any_of(sealed, [](auto& one) { return one.earlier.over_from != kNever; }));
+  EXPECT_TRUE(
+      std::ranges::any_of(sealed, [](auto& one) { return one.earlier.over_from != kNever; }));
   ExpectBoundsHold(5);
   EXPECT_THAT(Problems(), HasSubstr("only some of them count for sure"));
+}
+
+TEST_F(AccountingTest, CountersThatAreBlankOrAlwaysWrapAroundAreNeitherBelievedNorAwaited) {
+  ports[1].counts_each_as = 0;
+  ports[2].counts_each_as = 300'000;
+  Wait(40);
+  ExpectNarrow();
+  EXPECT_FALSE(sealed.back().checked);
+  EXPECT_EQ(sealed.back().awaited, 0);
 }
 
 TEST_F(AccountingTest, ASecondExporterOfTheSameNameNamesTheRouter) {

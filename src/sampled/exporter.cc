@@ -42,7 +42,8 @@ Exporter::Exporter(std::string name, Nanos window_length, std::vector<uint32_t> 
 
 void Exporter::Receive(Nanos now, std::string_view bytes) {
   if (now < heard_ - kSecond) {  // The clock was set.
-    *this = Exporter(accounts_.name, accounts_.open.StartOf(1), accounts_.core_ports, accounts_.unsampled_ports);
+    *this = Exporter(accounts_.name, accounts_.open.StartOf(1), accounts_.core_ports,
+                     accounts_.unsampled_ports);
   }
   now = std::max(now, heard_);
   if (const absl::Status parsed = ParseSflow(bytes, datagram_); !parsed.ok()) {
@@ -107,12 +108,15 @@ void Exporter::TakeOutOfTurn(Nanos now, SubAgent& agent) {
   if (agent.strangers < kStrangersOfSecondExporter) return;
   // Nothing tells what else that exporter has sent, or holds back.
   accounts_.open.NoteUnknownLoss(now - kLongestSampleDelay, now);
-  accounts_.reports.Add(now, "twin", [name = accounts_.name, agent = datagram_.agent, sub = datagram_.sub_agent](int64_t) {
-    return fmt::format(
-        "Switch {} gets two series of datagrams from sub-agent {} of agent {}, and counts only "
-        "one. Unless its exporter has just restarted, give each exporter a sub-agent of its own.",
-        name, sub, FormatPrefix(agent));
-  });
+  accounts_.reports.Add(
+      now, "twin",
+      [name = accounts_.name, agent = datagram_.agent, sub = datagram_.sub_agent](int64_t) {
+        return fmt::format(
+            "Switch {} gets two series of datagrams from sub-agent {} of agent {}, and counts only "
+            "one. Unless its exporter has just restarted, give each exporter a sub-agent of its "
+            "own.",
+            name, sub, FormatPrefix(agent));
+      });
 }
 
 // Its uptime tells a repeat from a new start. Where it cannot, the samples are not counted.
@@ -163,7 +167,8 @@ Nanos Exporter::Follow(Nanos now, SubAgent& agent, bool is_new) {
   } else if (skipped > 0) {
     agent.presumed_lost += skipped * agent.most_samples;
     agent.presumed_at = now;
-    NoteLoss(std::min(from, sent_before), now, skipped * agent.most_samples * std::max(accounts_.sparsest, 1U));
+    NoteLoss(std::min(from, sent_before), now,
+             skipped * agent.most_samples * std::max(accounts_.sparsest, 1U));
   }
   if (stalled) accounts_.open.NoteUnknownLoss(sent_before, now);
   if (now - agent.presumed_at > kLongestSampleDelay) agent.presumed_lost = 0;
@@ -188,7 +193,8 @@ void Exporter::Follow(Nanos now, const FlowSample& sample, SubAgent& agent) {
   const uint32_t one_in = std::max(sample.one_in, rate_before);
   if (sample.one_in != rate_before) NoteRate(from, now, one_in);
   const int32_t skipped = Skipped(std::exchange(source.sequence, sample.sequence), sample.sequence);
-  const auto dropped = static_cast<int32_t>(sample.drops - std::exchange(source.drops, sample.drops));
+  const auto dropped =
+      static_cast<int32_t>(sample.drops - std::exchange(source.drops, sample.drops));
   source.heard = now;
   if (is_new || skipped < -1 || skipped > kLongestGap) {
     if (!is_new) accounts_.open.NoteUnknownLoss(from, now);
@@ -212,12 +218,14 @@ void Exporter::CheckPool(Nanos now, const FlowSample& sample, uint64_t lost, Poo
   if (ports_.at(datagram_.agent).HasAgreedSince(sample.CountedAt(), pool.short_since()))
     return pool.Distrust();
   accounts_.open.NoteMissed(found->from, now, found->MostMissed());
-  accounts_.reports.Add(now, "pool", [name = accounts_.name, source = sample.source_index, all = *found](int64_t) {
-    return fmt::format(
-        "Source {} of switch {} says that {} packets passed it, but its samples stand for {}. Its "
-        "exporter sheds samples, or states the wrong rate.",
-        source, name, all.counted, all.sampled);
-  });
+  accounts_.reports.Add(
+      now, "pool", [name = accounts_.name, source = sample.source_index, all = *found](int64_t) {
+        return fmt::format(
+            "Source {} of switch {} says that {} packets passed it, but its samples stand for {}. "
+            "Its "
+            "exporter sheds samples, or states the wrong rate.",
+            source, name, all.counted, all.sampled);
+      });
 }
 
 void Exporter::NoteLoss(Nanos from, Nanos now, uint64_t packets) {
@@ -228,8 +236,8 @@ void Exporter::NoteLoss(Nanos from, Nanos now, uint64_t packets) {
 
 void Exporter::NoteRate(Nanos from, Nanos now, uint32_t one_in) {
   accounts_.sparsest = std::max(accounts_.sparsest, one_in);
-  accounts_.open.Note(from, now,
-             [=](WindowSamples& window) { window.one_in = std::max(window.one_in, one_in); });
+  accounts_.open.Note(
+      from, now, [=](WindowSamples& window) { window.one_in = std::max(window.one_in, one_in); });
 }
 
 void Exporter::Place(Nanos from, const SampleQueue::Sample& sample, double share) {
@@ -350,8 +358,8 @@ void Exporter::Read(Nanos until, PacketBatch& batch) {
   }
 }
 
-// Only a later datagram shows that a window's last ones have come. Where counters come, they tell in
-// the end whether a sub-agent has only run out of traffic.
+// Only a later datagram shows that a window's last ones have come. Where counters come, they tell
+// in the end whether a sub-agent has only run out of traffic.
 bool Exporter::Owes(const SubAgentId& id, const SubAgent& agent, Nanos end) const {
   if (agent.LastSent() >= end) return false;
   if (ports_.at(id.first).HasCounters())

@@ -55,7 +55,7 @@ class Exporter {
     int prompt_datagrams = 0;  // The last so many each followed closely on another.
     int steady_datagrams = 0;  // The same, within the longest delay.
     size_t most_samples = 1;   // In one datagram.
-    int strangers = 0;  // Datagrams in its name that it cannot have sent.
+    int strangers = 0;         // Datagrams in its name that it cannot have sent.
     // Of the samples that its lost datagrams were taken to hold, those that no source has missed
     // yet.
     uint64_t presumed_lost = 0;

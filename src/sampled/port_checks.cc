@@ -21,6 +21,8 @@ bool Has(const std::vector<uint32_t>& ports, uint32_t port) {
   return std::ranges::find(ports, port) != ports.end();
 }
 
+bool IsBlank(uint32_t counter) { return counter == 0 || counter == PortCounters::kUnknown; }
+
 // Whether its packets are so few that they could have had no sample.
 bool IsTrickle(const Span& span) {
   return !Span{.counted = span.counted, .one_in = span.one_in}.FallsShort();
@@ -77,7 +79,7 @@ bool PortChecks::EnteredElsewhere(Nanos now, const FlowSample& sample, const Por
 std::optional<double> PortChecks::AddSample(Nanos now, const FlowSample& sample,
                                             Accounts& accounts) {
   Port* found = Find(now, sample.CountedAt(), accounts);
-  Port& port = found != nullptr ? *found : spare_ = {};
+  Port& port = found != nullptr ? * found : spare_ = {};
   const Direction direction = sample.DirectionIn(port.bundle);
   const bool is_second = direction == Direction::kUnclear && EnteredElsewhere(now, sample, port);
   // Until a port's counters come, it may be one more member of the input's bundle.
@@ -91,7 +93,8 @@ std::optional<double> PortChecks::AddSample(Nanos now, const FlowSample& sample,
       Has(accounts.core_ports, sample.input) || Has(accounts.core_ports, sample.CountedAt());
   port.sampled_at = now;
   port.one_in = sample.one_in;
-  port.open += {.sampled = sample.one_in, .unclear = is_clear ? 0 : sample.one_in, .one_in = sample.one_in};
+  port.open +=
+      {.sampled = sample.one_in, .unclear = is_clear ? 0 : sample.one_in, .one_in = sample.one_in};
   if (!is_clear && sample.input == sample.output) port.open.hairpins += sample.one_in;
   if (is_clear && sample.IsOfPort()) port.entered_at = now;
   double share = is_second ? 0 : port.share;
@@ -130,7 +133,8 @@ double PortChecks::ShareOfUnclear(Nanos now, const FlowSample& sample, Port& por
 void PortChecks::NoteEgress(Nanos now, Nanos since, Port& port, Accounts& accounts) {
   port.left_at = left_at_ = now;
   has_agreed_ = false;
-  if (std::exchange(trusts_unclear_, false) && IsRecent(unclear_at_, now)) accounts.open.NoteExcess(since, now);
+  if (std::exchange(trusts_unclear_, false) && IsRecent(unclear_at_, now))
+    accounts.open.NoteExcess(since, now);
 }
 
 void PortChecks::AddMember(Nanos now, const BundleMember& member, Accounts& accounts) {
@@ -160,6 +164,8 @@ std::optional<Span> PortChecks::Close(Nanos now, const PortCounters& counters, P
   Span span = std::exchange(port.open, {.from = now});
   span.elsewhere += static_cast<int64_t>(lost_ - std::exchange(port.lost_at_reading, lost_));
   if (!counted) {
+    // Counters that wrap around in every period are not worth waiting for.
+    if (before && span.from == port.checked_from) port.checked_until = now;
     port.checked_from = now;
     return std::nullopt;
   }
@@ -173,18 +179,23 @@ void PortChecks::AddCounters(Nanos now, uint32_t sub_agent, const PortCounters& 
   if (counters.packets_in[0] == PortCounters::kUnknown) return;
   Port* port = Find(now, counters.port, accounts);
   if (port == nullptr) return;
+  // An agent that lacks the counters may also give zeros.
+  if (std::ranges::all_of(counters.packets_in, IsBlank) && IsRecent(port->entered_at, now))
+    return;
   has_counters_ = true;
   port->is_virtual |= counters.IsVirtual();
   port->sub_agent = sub_agent;
   if (const std::optional<Nanos> before = std::exchange(port->polled_at, now)) {
     const Nanos gap = std::max(now - *before, kSecond);
-    port->period = port->period == 0 ? gap : std::clamp(gap, port->period * 7 / 8, port->period * 2);
+    port->period =
+        port->period == 0 ? gap : std::clamp(gap, port->period * 7 / 8, port->period * 2);
   } else {
     port->checked_until = std::max(began_, now - kLongestCounterPeriod);
   }
   std::optional<Span> span = Close(now, counters, *port);
   if (!span) return;
-  span->one_in = std::max<int64_t>(span->one_in, port->one_in > 0 ? port->one_in : accounts.sparsest);
+  span->one_in =
+      std::max<int64_t>(span->one_in, port->one_in > 0 ? port->one_in : accounts.sparsest);
   port->short_until = std::min(port->short_until, now);
   port->missed = port->trickled = 0;
   // Without any sample, the router counts as missing anyway.
@@ -202,12 +213,14 @@ void PortChecks::CheckShortfall(Nanos now, uint32_t index, const Span& span, Por
   const std::optional<Span> found = port.shortfalls.Add(span);
   if (!found) return;
   if (span.sampled == 0) {
-    accounts.reports.Add(now, "unsampled", [name = accounts.name, index, n = found->counted](int64_t) {
-      return fmt::format(
-          "Port {} of switch {} counted {} packets, but sent no sample. Have the router sample it, "
-          "or list it under `unsampled_ports` in [sampling].",
-          index, name, n);
-    });
+    accounts.reports.Add(now, "unsampled",
+                         [name = accounts.name, index, n = found->counted](int64_t) {
+                           return fmt::format(
+                               "Port {} of switch {} counted {} packets, but sent no sample. Have "
+                               "the router sample it, "
+                               "or list it under `unsampled_ports` in [sampling].",
+                               index, name, n);
+                         });
   } else {
     accounts.reports.Add(now, "shortfall", [name = accounts.name, index, all = *found](int64_t) {
       return fmt::format(
@@ -326,7 +339,8 @@ void PortChecks::Describe(Window window, const std::function<Nanos(uint32_t)>& l
   trusts_unclear_ |= has_agreed_ && has_checked_unclear && !IsRecent(left_at_, end);
   absl::erase_if(ports_, [=](const auto& entry) {
     const Port& port = entry.second;
-    return !port.polled_at && !IsRecent(std::max({port.sampled_at, port.entered_at, port.left_at}), start);
+    return !port.polled_at &&
+           !IsRecent(std::max({port.sampled_at, port.entered_at, port.left_at}), start);
   });
 }
 

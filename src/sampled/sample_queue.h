@@ -27,12 +27,8 @@ class SampleQueue {
   // The frame has at most 64 kB.
   void Push(const Sample& sample) {
     const Frame& frame = sample.frame;
-    const Head head{sample.time,
-                    sample.one_in,
-                    frame.wire_length,
-                    frame.in_port,
-                    sample.stripped,
-                    static_cast<uint16_t>(frame.bytes.size()),
+    const Head head{sample.time,   sample.one_in,   frame.wire_length,
+                    frame.in_port, sample.stripped, static_cast<uint16_t>(frame.bytes.size()),
                     frame.link};
     if (blocks_.empty() || blocks_.back()->used + sizeof(head) + head.bytes > kBlockBytes) Grow();
     Block& last = *blocks_.back();

@@ -58,7 +58,8 @@ std::shared_ptr<const program::Program> ForSamples(std::shared_ptr<const program
 
 class SampledPlane final : public emulator::DataPlane {
  public:
-  SampledPlane(std::unique_ptr<DataPlane> plane, Running none, DescribeWindow describe, HoldUnit hold_unit)
+  SampledPlane(std::unique_ptr<DataPlane> plane, Running none, DescribeWindow describe,
+               HoldUnit hold_unit)
       : plane_(std::move(plane)),
         describe_(std::move(describe)),
         hold_unit_(std::move(hold_unit)),

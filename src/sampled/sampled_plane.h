@@ -24,6 +24,7 @@ DescribeWindow AtFixedRate(uint32_t one_in);
 // `plane` counts the samples as it would packets.
 std::unique_ptr<emulator::DataPlane> CountSamples(std::unique_ptr<emulator::DataPlane> plane,
                                                   const Topology& topology, uint32_t switch_index,
-                                                  DescribeWindow describe, HoldUnit hold_unit = nullptr);
+                                                  DescribeWindow describe,
+                                                  HoldUnit hold_unit = nullptr);
 
 }  // namespace needlepoint::sampled

@@ -20,7 +20,8 @@ constexpr uint32_t kChecksumBytes = 4;
 constexpr uint32_t kTagBytes = 4;
 constexpr uint32_t kEthernetBytes = 14;
 constexpr uint32_t kHighestVlan = 4'094;
-// Loopback, proprietary virtual and multiplexor, tunnel, two kinds of VLAN, bundle, MPLS and bridge.
+// Loopback, proprietary virtual and multiplexor, tunnel, two kinds of VLAN, bundle, MPLS and
+// bridge.
 constexpr std::array<uint32_t, 10> kVirtualTypes = {24, 53, 54, 131, 135, 136, 150, 161, 166, 209};
 
 // Past the end it gives zeros, and stays failed.

@@ -22,7 +22,8 @@ enum class Direction : uint8_t { kIngress, kEgress, kUnclear };
 // What a frame had before the agent took its outer headers off.
 struct Stripped {
   void Restore(Packet& packet) const {
-    if (frame_length > packet.Bits(Field::kFrameLen)) packet.SetBits(Field::kFrameLen, frame_length);
+    if (frame_length > packet.Bits(Field::kFrameLen))
+      packet.SetBits(Field::kFrameLen, frame_length);
     if (vlan == 0) return;
     packet.words[kPresentWord] |= kHasVlan;
     packet.SetBits(Field::kVlanId, vlan);

@@ -57,11 +57,19 @@ TEST(SflowDatagram, DoesNotTakeADiscardOrSeveralPortsForAPort) {
 TEST(SflowDatagram, TellsADirectionOnlyWhereItsPortsDo) {
   using enum Direction;
   constexpr uint32_t kBundle = 50;
-  for (const auto& [input, output, direction] :
-       {std::tuple(1U, 2U, kIngress), {1, kSeveralPorts, kIngress}, {kBundle, 2, kIngress},
-        {3, kNoSinglePort, kIngress}, {kNoSinglePort, 0, kIngress}, {2, 1, kEgress},
-        {kNoSinglePort, 1, kEgress}, {0, 1, kEgress}, {2, kBundle, kEgress}, {1, 1, kUnclear},
-        {kBundle, kBundle, kUnclear}, {2, 3, kUnclear}, {2, kSeveralPorts, kUnclear}}) {
+  for (const auto& [input, output, direction] : {std::tuple(1U, 2U, kIngress),
+                                                 {1, kSeveralPorts, kIngress},
+                                                 {kBundle, 2, kIngress},
+                                                 {3, kNoSinglePort, kIngress},
+                                                 {kNoSinglePort, 0, kIngress},
+                                                 {2, 1, kEgress},
+                                                 {kNoSinglePort, 1, kEgress},
+                                                 {0, 1, kEgress},
+                                                 {2, kBundle, kEgress},
+                                                 {1, 1, kUnclear},
+                                                 {kBundle, kBundle, kUnclear},
+                                                 {2, 3, kUnclear},
+                                                 {2, kSeveralPorts, kUnclear}}) {
     const FlowSample sample{.source_index = 1, .input = input, .output = output};
     EXPECT_EQ(sample.DirectionIn(kBundle), direction) << input << " to " << output;
   }
@@ -75,15 +83,19 @@ TEST(SflowDatagram, GivesAFrameBackWhatItsAgentHasStripped) {
     uint32_t tag;
     uint32_t checksum;
   };
-  for (const auto [protocol, outer, tag, checksum] :
-       {Case{1, 0, 0, 0}, {1, 0, 0, 4}, {1, 0, 4, 4}, {11, 14, 0, 0}, {11, 14, 0, 4}, {11, 14, 4, 4}}) {
-    std::string header = whole.substr(outer);
+  for (const auto [protocol, outer, tag, checksum] : {Case{1, 0, 0, 0},
+                                                      {1, 0, 0, 4},
+                                                      {1, 0, 4, 4},
+                                                      {11, 14, 0, 0},
+                                                      {11, 14, 0, 4},
+                                                      {11, 14, 4, 4}}) {
     const size_t length = whole.size() + tag + checksum;
-    header = Words({protocol, length, outer + tag + checksum, header.size()}) + header;
-    const std::string bytes = Datagram(
-        0, 1, 1,
-        {Entry(1, Words({1, 1, 8, 0, 0, 1, 2, 2}) + Entry(1, header) +
-                      Entry(1001, Words({809, 0, 809, 0})))});
+    std::string header = Words({protocol, length, outer + tag + checksum, whole.size() - outer});
+    header += whole.substr(outer);
+    const std::string bytes =
+        Datagram(0, 1, 1,
+                 {Entry(1, Words({1, 1, 8, 0, 0, 1, 2, 2}) + Entry(1, header) +
+                               Entry(1001, Words({809, 0, 809, 0})))});
     SflowDatagram datagram;
     ASSERT_EQ(ParseSflow(bytes, datagram), absl::OkStatus());
     Packet packet;

@@ -115,7 +115,8 @@ class UdpSflowPort final : public SflowPort, public std::enable_shared_from_this
       : listen_(options.listen.ToString()),
         own_(std::move(own)),
         sockets_(std::move(sockets)),
-        exporter_(options.name, options.window_length, options.core_ports, options.unsampled_ports) {
+        exporter_(options.name, options.window_length, options.core_ports,
+                  options.unsampled_ports) {
     boost::system::error_code ignored;
     for (const std::string& other : options.other_exporters)
       others_.push_back(Unmapped(ip::make_address(other, ignored)));

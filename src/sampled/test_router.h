@@ -23,7 +23,8 @@ class TestRouter {
     uint32_t one_in = 100;
     uint32_t name = 0;  // If samples give a bundle or a subinterface in its place.
     bool samples_egress = false;
-    double kept = 1;  // The part of its due samples that it takes, without saying so.
+    double kept = 1;      // The part of its due samples that it takes, without saying so.
+    int64_t counts_each_as = 1;
     Nanos polled_at = 0;  // Its counters last arrived.
 
     uint32_t received = 0;
@@ -53,7 +54,9 @@ class TestRouter {
         known += sample.packet.Bits(Field::kIpDst) == host ? sample.one_in : 0;
       return partial ? kNever : Bounds().Most(known) + static_cast<int64_t>(missed);
     }
-    bool Holds(uint32_t host) const { return Low(host) <= truth[host] && truth[host] <= High(host); }
+    bool Holds(uint32_t host) const {
+      return Low(host) <= truth[host] && truth[host] <= High(host);
+    }
     bounds::SampledBounds Bounds() const {
       return {1e-9, one_in, std::reduce(estimates.begin(), estimates.end())};
     }
@@ -108,12 +111,13 @@ class TestRouter {
       const Flow& flow = flows[host];
       const int64_t packets = flow.per_second * kTick / kSecond;
       truth[host] += packets;
-      ports[flow.in].received += packets;
+      ports[flow.in].received += packets * ports[flow.in].counts_each_as;
       Sample(flow.in, host, packets);
       if (ports[flow.out].samples_egress) Sample(flow.out, host, packets);
     }
     for (auto& [index, port] : ports) {
-      if (counter_period == 0 || (now + index * 7'340 * kMillisecond) % counter_period != 0) continue;
+      if (counter_period == 0 || (now + index * 7'340 * kMillisecond) % counter_period != 0)
+        continue;
       sub_agents[port.sub_agent].polled.push_back(index);
       Hold(port.sub_agent, CountersEntry(index, port.received, names_bundles ? port.name : 0));
       Send(port.sub_agent);
@@ -169,11 +173,13 @@ class TestRouter {
     if (until <= kFirst * kLength) return;
     yielded_.resize(flows.size());
     for (exporter.Read(until, *batch_); batch_->size > 0; exporter.Read(until, *batch_)) {
-      for (uint32_t i = 0; i < batch_->size; ++i) ++yielded_[batch_->packets[i].Bits(Field::kIpDst)];
+      for (uint32_t i = 0; i < batch_->size; ++i)
+        ++yielded_[batch_->packets[i].Bits(Field::kIpDst)];
     }
     if (until % kLength != 0) return;
     const Window window = until / kLength - 1;
-    sealed.push_back({exporter.Describe(window), window, std::exchange(yielded_, {}), truth_[window]});
+    sealed.push_back(
+        {exporter.Describe(window), window, std::exchange(yielded_, {}), truth_[window]});
     for (int64_t& estimate : sealed.back().estimates) estimate *= sealed.back().unit;
     exporter.SkipTo(until);
   }

@@ -27,8 +27,8 @@ inline std::string FlowEntry(const FlowSample& sample, const std::string& frame,
   header = Words({1, frame.size() + 4, 4, header.size()}) + header;
   header.resize((header.size() + 3) / 4 * 4);
   const std::string head =
-      expanded ? Words({sample.sequence, sample.source_class, sample.source_index, sample.one_in, sample.pool,
-                        sample.drops, 0, sample.input, 0, sample.output})
+      expanded ? Words({sample.sequence, sample.source_class, sample.source_index, sample.one_in,
+                        sample.pool, sample.drops, 0, sample.input, 0, sample.output})
                : Words({sample.sequence, sample.source_class << 24 | sample.source_index,
                         sample.one_in, sample.pool, sample.drops, sample.input, sample.output});
   return Entry(expanded ? 3 : 1,

@@ -61,7 +61,8 @@ class RouterTrial {
     may_hide_ = fault != RouterFault::kNone && fault != RouterFault::kRate;
     fault_began_ = router_.now;
     sheds_ = fault == RouterFault::kShedding;
-    const bool is_unclear = router_.flows[kFloodedHost].out == 1 || (port.name > 0 && !router_.names_bundles);
+    const bool is_unclear =
+        router_.flows[kFloodedHost].out == 1 || (port.name > 0 && !router_.names_bundles);
     can_mask_ = port.kept < 1 && port.samples_egress && is_unclear;
     Run(2 + Draw(20));
     loss = 0;
@@ -95,13 +96,15 @@ class RouterTrial {
   bool MayBeTooLow(const TestRouter::Sealed& sealed) const {
     const Nanos end = (sealed.window + 1) * TestRouter::kLength;
     if (!may_hide_ || sealed.checked || sealed.awaited == 0) return false;
-    return !(sheds_ && router_.has_true_pools && fault_began_ < end) && router_.ports.at(1).polled_at < end;
+    return !(sheds_ && router_.has_true_pools && fault_began_ < end) &&
+           router_.ports.at(1).polled_at < end;
   }
 
   void Judge(const TestRouter::Sealed& sealed) {
     for (auto& [window, more] : too_low_) {
       if (window < sealed.earlier.short_from || !more) continue;
-      more = sealed.earlier.short_by ? std::optional(*more + *sealed.earlier.short_by) : std::nullopt;
+      more =
+          sealed.earlier.short_by ? std::optional(*more + *sealed.earlier.short_by) : std::nullopt;
     }
     for (uint32_t host = 0; host < sealed.truth.size(); ++host) {
       EXPECT_LE(sealed.Low(host), sealed.truth[host]) << host << " in " << sealed.window;
@@ -130,7 +133,8 @@ class RouterTrial {
     result.sampled.emplace();
     if (sealed.awaited > 0) result.sampled->awaited_windows = sealed.awaited;
     const Value host(int64_t{kFloodedHost});
-    if (sealed.Low(kFloodedHost) > kFloodThreshold) result.rows = {{host, sealed.Low(kFloodedHost)}};
+    if (sealed.Low(kFloodedHost) > kFloodThreshold)
+      result.rows = {{host, sealed.Low(kFloodedHost)}};
     if (sealed.estimates[kFloodedHost] > kFloodThreshold)
       result.sampled->estimate = {{host, sealed.estimates[kFloodedHost]}};
     if (sealed.High(kFloodedHost) <= kFloodThreshold) return result;
@@ -169,7 +173,8 @@ double ExpectNothingLost(const TestRouter::Sealed& sealed) {
   EXPECT_LE(sealed.one_in, 200);
   const int64_t truth = sealed.truth[kFloodedHost];
   const int64_t least = sealed.Bounds().Most(truth) - sealed.Bounds().Fewest(truth);
-  return static_cast<double>(sealed.High(kFloodedHost) - sealed.Low(kFloodedHost)) / static_cast<double>(least);
+  return static_cast<double>(sealed.High(kFloodedHost) - sealed.Low(kFloodedHost)) /
+         static_cast<double>(least);
 }
 
 TEST(Routers, AHealthyOneHasNarrowBoundsAndPromptAlerts) {

@@ -85,11 +85,13 @@ int Decode() {
     for (const FlowSample& one : datagram.samples) {
       const std::string header(FrameOf(one, bytes).bytes);
       json["samples"].push_back({one.sequence, one.source_class, one.source_index, one.one_in,
-                                 one.drops, one.input, one.output, one.wire_length,
+                                 one.drops, one.input, std::min(one.output, kNoSinglePort), one.wire_length,
                                  absl::BytesToHexString(header)});
     }
-    for (const auto& [port, packets] : datagram.counters)
-      json["counters"].push_back({port, packets[0], packets[1], packets[2]});
+    for (const PortCounters& one : datagram.counters) {
+      const auto& packets = one.packets_in;
+      json["counters"].push_back({one.port, packets[0], packets[1], packets[2]});
+    }
     fmt::print("{}\n", json.dump());
   }
   return 0;

@@ -75,10 +75,12 @@ class Upgrade : public testing::TestWithParam<std::string> {
     return lines;
   }
 
+  // As the owner, who also made the recorded requests.
   allocate::Verdict Add(const std::string& request, const std::string& text) {
     const query::Query query = query::Compile({{"-", text}}).value().at(0);
     return Await<control::Answer>([&](auto done) {
-             Planner().Submit({.id = request, .changes = {{query.name, query}}}, done);
+             Planner().Submit({.id = request, .changes = {{query.name, query}}, .by = {"(owner)"}},
+                              done);
            })
         .verdicts.at(0);
   }
@@ -160,7 +162,7 @@ TEST_P(Upgrade, OnlyAFileWithTheClustersOwnWindowIsTaken) {
 
 INSTANTIATE_TEST_SUITE_P(Releases, Upgrade,
                          testing::Values("0.1.0", "f68aea8", "0.4.0", "0.5.0", "0.6.0", "1f5320cc",
-                                         "0.7.0"));
+                                         "0.7.0", "0.8.0"));
 
 }  // namespace
 }  // namespace needlepoint::sim

@@ -484,6 +484,32 @@ class CheckerTest(unittest.TestCase):
             self.results[name, LAST]["drained"] = ["a"]
         self.expect()
 
+    def test_return_from_a_drain_that_did_not_just_end(self):
+        for first, drained in (110, ["a"]), (112, []):
+            asked = {"id": str(first), "time": close(first - 2)}
+            self.more_events += [
+                asked | {"event": "request", "changes": {}, "drained": drained},
+                asked | {"event": "answer", "status": 200, "body": {"from": first, "verdicts": []}},
+            ]
+        for name in self.listed:
+            self.results[name, 110]["drained"] = self.results[name, 111]["drained"] = ["a"]
+        self.results["changed", 112]["back_from_drain"] = ["a"]
+        self.expect()
+        for window, switch in (109, "a"), (111, "a"), (113, "b"), (114, "a"):
+            self.results["changed", window]["back_from_drain"] = [switch]
+            self.expect("wrong")
+            del self.results["changed", window]["back_from_drain"]
+
+    def test_link_that_nothing_took_down(self):
+        self.results["changed", 111]["link_down_since"] = {"a": 110}
+        self.expect("wrong")
+        times = close(110) - 1, close(110) - 0.5
+        self.expect(faults=[fault("cut", ["switch/a"], *times)])
+        self.expect("wrong", faults=[fault("pause", ["switch/a"], *times)])
+        self.expect("wrong", faults=[fault("cut", ["switch/b"], *times)])
+        self.results["changed", 111]["link_down_since"] = {"a": 108}
+        self.expect("wrong", faults=[fault("cut", ["switch/a"], *times)])
+
     def test_change_that_lags_its_request(self):
         self.answers[0]["from"] -= 2
         self.sent -= 2 * WINDOW_SECONDS

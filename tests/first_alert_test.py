@@ -7,6 +7,7 @@ import unittest
 from pathlib import Path
 
 from live_test import CLONE_NEWNET
+from schedule import needs
 from tutorial import TutorialTestCase
 
 CLONE_NEWUSER = 0x10000000
@@ -26,6 +27,7 @@ def enter_network_namespace():
 
 @unittest.skipUnless(shutil.which("ip"), "needs iproute2")
 class FirstAlertTest(TutorialTestCase):
+    @needs(disk=True)
     def test_the_commands_do_what_the_page_shows(self):
         if not enter_network_namespace():
             self.skipTest("needs a network namespace")

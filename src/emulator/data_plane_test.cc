@@ -599,6 +599,15 @@ TEST_F(WorkersTest, ACellEndsWithOneIncumbentAndEveryPacket) {
   EXPECT_FALSE(Probe(1).whole);
 }
 
+TEST_F(WorkersTest, TheFirstKeyKeepsItsCellAgainstFewerVotes) {
+  RunWorkers({.cells = 1}, {{1}, {2, 2}, {2}});
+  EXPECT_THAT(Hosts(Answer({.limit = kAll, .cutoff = 0}).entries), ElementsAre(1));
+  EXPECT_THAT(Probe(1).counted, ElementsAre(kBatch));
+  EXPECT_THAT(Probe(2).counted, ElementsAre(0));
+  EXPECT_THAT(Probe(2).rest, ElementsAre(3 * kBatch));
+  EXPECT_FALSE(Probe(2).whole);
+}
+
 TEST_F(WorkersTest, KeysCollideAcrossWorkersWhileTheirRegionCanSpill) {
   RunWorkers({.cells = 1, .spill_quota = 2 * kBatch}, {{1, 1}, {2}});
   EXPECT_EQ(Probe(2).spills, kBatch);

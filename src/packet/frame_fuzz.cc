@@ -30,8 +30,10 @@ void AsCutFrame(std::string_view bytes, Link link) {
     const auto field = static_cast<Field>(i);
     if (kFields[i].storage == Storage::kOrigin) continue;
     // Only the IP header tells that a mirror has cut the frame before the snap length did.
-    if (field == Field::kFrameLen && whole.Bits(field) != length && !cut.Has(Field::kNetSrc))
+    if (field == Field::kFrameLen && whole.Bits(field) != length && !cut.Has(Field::kNetSrc)) {
+      NP_CHECK(cut.Bits(field) == length);
       continue;
+    }
     NP_CHECK(IsCut(field, cut, kept) ||
              ReadField(field, cut, kept) == ReadField(field, whole, payload));
   }

@@ -575,6 +575,8 @@ TEST_F(PastTest, UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers) {
   RunInto(12);
   EXPECT_EQ(Results()[9]["status"], "exact");
   EXPECT_EQ(Results()[9]["rows"], json::array({{{"customer", 420}, {"n", 3}}}));
+  // That row's start and end are the only certain events.
+  EXPECT_EQ(EventsIn(*world_, "certainty").count("certain"), 2);
 }
 
 TEST_F(PastTest, NorDoTheyMakeAJumpInAPastWithoutThatColumn) {

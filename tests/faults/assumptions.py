@@ -81,6 +81,12 @@ class Assumptions:
             for node in of_role(fault.nodes, role)
         }
 
+    def was_cut(self, node, window):
+        """Only a cut can take one of its links down."""
+        low, high = self.close(window - 1) - MARGIN_SECONDS, self.close(window) + MARGIN_SECONDS
+        cuts = (fault for fault in self._faults if fault.kind == "cut" and node in fault.nodes)
+        return any(cut.start < high and low < cut.ready for cut in cuts)
+
     def may_degrade(self, window):
         return self.in_outage(window) or bool(self.disturbed("switch", window))
 

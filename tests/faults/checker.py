@@ -21,6 +21,7 @@ LEAST_EXACT_BESIDE_SURGE = 0.95
 MAX_LEAD_WINDOWS = 2  # From a change's answer to its boundary, if the planner is quick.
 LEAST_LEAD_WINDOWS = 2 / 3  # From a change's request to its boundary.
 REFINING_WINDOWS = 2  # Until the switches count a `refining` key on its own.
+LONGEST_LOOKBACK_WINDOWS = 2  # Of `suddenly_popular`.
 EXAMPLES_SHOWN = 8
 
 
@@ -75,6 +76,7 @@ class Checker:
             self._check_content()
         self._check_alerts()
         self._check_blame()
+        self._check_excuses()
         self._check_steadiness()
         self._check_surge()
         self._check_refinement()
@@ -256,6 +258,20 @@ class Checker:
                 self._fail("needlessly_degraded", f"{key} is degraded by {sorted(reasons)}")
         self._figures["results_by_reason"] = dict(seen)
         self._figures["windows_near_switch_faults"] = sum(map(bool, excused.values()))
+
+    def _check_excuses(self):
+        """These fields can hold back an alert's start or end, so each needs a cause."""
+        for key, result in self._results.items():
+            drained = self._history.drained
+            first = self._windows_read(*key).start - LONGEST_LOOKBACK_WINDOWS
+            own = range(key[1] - self._history.owed(*key).period + 1, key[1] + 1)
+            for name in result.get("back_from_drain", []):
+                was_drained = any(name in drained(w) for w in range(first, key[1]))
+                if not was_drained or all(name in drained(w) for w in own):
+                    self._fail("wrong", f"{key} says that {name} is back from a drain")
+            for name, since in result.get("link_down_since", {}).items():
+                if not self._assumed.was_cut(f"switch/{name}", since):
+                    self._fail("wrong", f"{key} says that a link of {name} failed in {since}")
 
     def _check_steadiness(self):
         """Untouched queries lose exactness no more often in a burst or a failover than else."""

@@ -390,9 +390,18 @@ class Assembly {
     for (query::Affected& entry : result.affected) entry.switches = names;
   }
 
-  // A switch that fails may have answered one part and not another.
+  // A switch that fails may have answered one part and not another, or under the id that it had
+  // before or after a move.
   bool ReportedSome(uint32_t s) const {
-    return std::ranges::any_of(parts_, [s](const Findings* part) { return part->HasSomeOf(s); });
+    const auto& switches = setup_.topology->switches;
+    const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
+    for (uint32_t id = 0; id < switches.size(); ++id) {
+      const bool counts = id == s || (id < outsiders.size() && !outsiders[id] &&
+                                      switches[id].name == switches[s].name);
+      const auto has_some = [id](const Findings* part) { return part->HasSomeOf(id); };
+      if (counts && std::ranges::any_of(parts_, has_some)) return true;
+    }
+    return false;
   }
 
   const RunSetup& setup_;

@@ -45,6 +45,7 @@ Window Committer::FirstUnheld(const Pending& pending) const {
   const auto queue = held_.find(pending.query->name);
   if (queue == held_.end()) return window;
   const std::map<Window, Held>& results = queue->second.results;
+  if (results.empty()) return window;
   const Window first = results.begin()->first;
   const Window end = results.rbegin()->second.finished.Last() + 1;
   if (end - first == std::ssize(results)) return window < first ? window : std::max(window, end);
@@ -61,6 +62,14 @@ Window Committer::NextHeld(const Pending& pending) const {
   if (queue == held_.end()) return kNever;
   const auto later = queue->second.results.upper_bound(pending.window);
   return later == queue->second.results.end() ? kNever : later->first;
+}
+
+void Committer::Withdraw(const Pending& pending) {
+  const auto queue = held_.find(pending.query->name);
+  if (queue == held_.end()) return;
+  const auto held = queue->second.results.extract(pending.window);
+  if (held) held_bytes_ -= held.mapped().finished.Bytes();
+  if (queue->second.results.empty() && !queue->second.in_flight) held_.erase(queue);
 }
 
 bool Committer::Full() const { return held_bytes_ > kMaxHeldBytes; }
@@ -139,7 +148,9 @@ void Committer::DropSpent() {
       queue.results.erase(entry);
     }
   }
-  std::erase_if(held_, [](const auto& entry) { return entry.second.results.empty(); });
+  std::erase_if(held_, [](const auto& entry) {
+    return entry.second.results.empty() && !entry.second.in_flight;
+  });
 }
 
 // As many of its next results as one transaction can hold.
@@ -154,6 +165,7 @@ std::vector<store::NewResult> Committer::TurnOf(const QueryState& state, const Q
     if (held == queue.results.end() || pending.window >= end || bytes >= kBytesPerTurn) break;
     const Finished& finished = held->second.finished;
     if (!Stands(finished) || operations > store::kMaxTxnOperations) break;
+    if (finished.yields && context_.SinceClose(pending.window) < context_.timing.deadline) break;
     bytes += finished.Bytes();
     turn.push_back(
         {finished.Last(), &finished.line, finished.repeats, finished.experience, finished.puts});
@@ -234,6 +246,7 @@ void Committer::AddFocus(Window window, std::vector<program::Focus> focus) {
 
 void Committer::NoteNews(Finished& finished) {
   const Pending& pending = finished.pending;
+  log_.NoteCommitted(finished);
   timeline_.NoteCommitted(pending, finished.exact);
   News& news = NewsOf(pending.window);
   news.entries.push_back({pending.query->name, pending.query->version, std::move(finished.usage),

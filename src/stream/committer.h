@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "stream/cpu_meter.h"
+#include "stream/fault_log.h"
 #include "stream/finished.h"
 #include "stream/timeline_recorder.h"
 
@@ -16,10 +17,11 @@ namespace needlepoint::stream {
 // transactions. That one leaves sooner only if the first is held up.
 class Committer {
  public:
-  Committer(const Context& context, PendingResults& results)
-      : context_(context), results_(results) {}
+  Committer(const Context& context, PendingResults& results, FaultLog& log)
+      : context_(context), results_(results), log_(log) {}
 
   void Add(Finished finished);
+  void Withdraw(const Pending& pending);  // Its result, if that is held, is to be made again.
   Window FirstUnheld(const Pending& pending) const;  // Of the query's windows from this one on.
   Window NextHeld(const Pending& pending) const;     // Of the query's later windows, or kNever.
   // Whether to compute only the results that can be committed next.
@@ -83,6 +85,7 @@ class Committer {
 
   const Context& context_;
   PendingResults& results_;
+  FaultLog& log_;
   TimelineRecorder timeline_{context_};
   CpuMeter cpu_{context_};
   Queues held_;

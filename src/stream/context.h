@@ -17,6 +17,7 @@ struct Roster {
   std::vector<uint32_t> switches;
   std::vector<uint32_t> nodes;
   std::vector<uint32_t> witnesses = switches;  // See plan::WitnessesIn.
+  uint32_t level = 1;                          // See plan::Members.
 
   bool IsWitness(uint32_t index) const {
     // Ids have gaps only once a switch has left.

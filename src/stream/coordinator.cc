@@ -33,6 +33,19 @@ constexpr size_t kLeastColumns = 3;
 constexpr size_t kCellsWorthAThread = 1'500;
 constexpr size_t kCostlyCells = 30'000;
 
+// A run that has run out of time names the switches that took it. The bounds allow already for
+// what those have not said, so they stay as they are.
+void NameStalled(const std::vector<uint32_t>& stalled, const std::vector<bool>& outsiders,
+                 fetch::Findings& findings) {
+  if (findings.stopped != query::Reason::kDeadline) return;
+  for (const uint32_t index : stalled) {
+    if (index >= outsiders.size() || outsiders[index]) continue;
+    if (!findings.HasBounded()) findings.bounded = findings.seen;
+    const auto place = std::ranges::lower_bound(findings.missing, index);
+    if (place == findings.missing.end() || *place != index) findings.missing.insert(place, index);
+  }
+}
+
 }  // namespace
 
 Coordinator::Coordinator(const Context& context, Tools tools, Pending pending,
@@ -65,11 +78,6 @@ Coordinator::~Coordinator() {
 
 bool Coordinator::HasTimeForPeers() const {
   return context_.SinceClose(pending_.window) < context_.timing.window - context_.timing.least_run;
-}
-
-bool Coordinator::PeersAreOverdue() const {
-  const Timing& timing = context_.timing;
-  return context_.SinceClose(pending_.window) >= timing.deadline + timing.round_trip;
 }
 
 const Shape& Coordinator::shape() {
@@ -108,7 +116,6 @@ void Coordinator::Advance() {
       part.looked_in = true;
       Ask(*part.holder);
     }
-    if (!part.unheard.empty()) CheckUnheard(part);
     if (IsUnplaced(part)) Place(part);
   }
 }
@@ -164,8 +171,8 @@ void Coordinator::TakeFindings(Part& part, protocol::PartReport report) {
   if (!fits) return tools_.placer.NoteFailure(node);
   if (part.findings) other_tuples_ += part.findings->usage.tuples;
   part.findings = std::move(report.findings);
-  if (remote) part.unheard = std::move(report.unheard);
-  part.done = part.unheard.empty();
+  NameStalled(report.unheard, setup_.layouts[0].outsiders, *part.findings);
+  part.done = true;
 
   // A price falls by steps, and one that was never tried fades, so that it will be.
   Piece& piece = part.piece;
@@ -184,23 +191,6 @@ void Coordinator::TakeFindings(Part& part, protocol::PartReport report) {
   piece.findings = report.size;
   if (tried) piece.divisible = report.divisible;
   piece.node = node;
-}
-
-// A switch that only the peer could not reach must not be blamed, so the part is then run again.
-// That the switch answered this node earlier says nothing: it may have failed since.
-void Coordinator::CheckUnheard(Part& part) {
-  bool known = true;
-  bool peers_fault = false;
-  for (const uint32_t switch_index : part.unheard) {
-    if (tools_.links.IsAtFault(switch_index, pending_.window)) continue;
-    const std::optional<bool> answers = tools_.links.Answers(switch_index);
-    known &= answers.has_value();
-    peers_fault |= answers.value_or(false);
-  }
-  if (!known && !peers_fault && !PeersAreOverdue()) return;
-  part.unheard.clear();
-  if (peers_fault) tools_.placer.NoteFailure(*part.piece.node);
-  part.done = !peers_fault || ++part.restarts > kMostRestarts;
 }
 
 void Coordinator::TakeBack(Part& part, const protocol::PartReport& report) {
@@ -299,7 +289,7 @@ void Coordinator::Watch(Part& part) {
   const bool has_waited =
       holder.ready_since && since_close >= timing.window &&
       (awake - *holder.ready_since >= timing.round_trip || since_close >= timing.deadline);
-  if (!holder.abridged && (has_waited || PeersAreOverdue())) {
+  if (!holder.abridged && (has_waited || since_close >= timing.deadline + timing.round_trip)) {
     const int64_t more = std::min(part.piece.findings - holder.grant,
                                   context_.budget.Available() / std::ssize(parts_));
     holder.grant += std::max<int64_t>(more, 0);
@@ -476,18 +466,6 @@ void Coordinator::Remember() {
   tools_.partitions.Remember(pending_, std::move(pieces), slices, record, last_place_, rows);
 }
 
-// The bounds allow already for what those switches have not said, so they stay as they are.
-void Coordinator::BlameSlowLinks(fetch::Findings& findings) const {
-  if (findings.stopped != query::Reason::kDeadline || !tools_.links.ReachesSwitches()) return;
-  const std::vector<bool>& outsiders = setup_.layouts[0].outsiders;
-  for (uint32_t index = 0; index < outsiders.size(); ++index) {
-    if (outsiders[index] || !tools_.links.IsAtFault(index, pending_.window)) continue;
-    if (!findings.HasBounded()) findings.bounded = findings.seen;
-    const auto place = std::ranges::lower_bound(findings.missing, index);
-    if (place == findings.missing.end() || *place != index) findings.missing.insert(place, index);
-  }
-}
-
 void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   if (last_step_ && tools_.queue.IsOverdue(*last_step_)) {
     last_step_.reset();
@@ -504,7 +482,7 @@ void Coordinator::FinishIfComplete(std::function<void(Finished)> done) {
   for (Part& part : parts_) {
     if (!part.findings) continue;
     for (const auto& row : part.findings->seen) cells += std::max(row.cells.size(), kLeastColumns);
-    BlameSlowLinks(all->emplace_back(*std::move(part.findings)));
+    all->push_back(*std::move(part.findings));
   }
   if (failed_) *all = {FailedFindings(setup_)};
   auto finished = std::make_shared<std::optional<Finished>>();

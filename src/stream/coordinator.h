@@ -79,8 +79,7 @@ class Coordinator {
     std::optional<Holder> holder;
     std::vector<protocol::PartReport> reports;
     std::optional<fetch::Findings> findings;
-    std::vector<uint32_t> unheard;  // By the peer that made them, and not yet checked.
-    int64_t unmet = 0;              // As it last said.
+    int64_t unmet = 0;  // As it last said.
     bool looked_in = false;
     bool done = false;
   };
@@ -89,16 +88,12 @@ class Coordinator {
   bool IsRemote(const Part& part) const {
     return part.holder && part.holder->node != context_.index;
   }
-  static bool IsUnplaced(const Part& part) {
-    return !part.holder && !part.done && part.unheard.empty();
-  }
+  static bool IsUnplaced(const Part& part) { return !part.holder && !part.done; }
   bool HasTimeForPeers() const;
-  bool PeersAreOverdue() const;
   bool AwaitsGrant(const Part& part) const;
   int64_t GrantLacking(const Part& part) const;
   void Take(Part& part, protocol::PartReport report);
   void TakeFindings(Part& part, protocol::PartReport report);
-  void CheckUnheard(Part& part);
   void TakeBack(Part& part, const protocol::PartReport& report);
   void Place(Part& part);
   int64_t Price() const;
@@ -108,7 +103,6 @@ class Coordinator {
   void Ask(Holder& holder);
   void Dismiss(Part& part, bool may_still_answer);
   bool LookLowerForTop();
-  void BlameSlowLinks(fetch::Findings& findings) const;
   bool HasGrown() const;
   int64_t ExpectedRows() const;
   // With the rows that the next result is expected to name.

@@ -122,6 +122,7 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
       std::ranges::any_of(result.affected, lacks_switch))
     outcome.usage.lacked_switch = true;
   std::vector<uint64_t> keys = HashKeys(result);
+  std::vector<uint32_t> missing = exact ? std::vector<uint32_t>() : outcome.kept.missing;
   auto kept =
       pending.query->fallback ? std::make_shared<query::Result>(std::move(result)) : nullptr;
   return {.pending = pending,
@@ -131,7 +132,8 @@ Finished FinishResult(const fetch::RunSetup& setup, std::span<const fetch::Findi
           .result = std::move(kept),
           .kept = std::move(outcome.kept),
           .exact = exact,
-          .keys = std::move(keys)};
+          .keys = std::move(keys),
+          .missing = std::move(missing)};
 }
 
 Finished MergeResults(Finished whole, Finished fallback) {

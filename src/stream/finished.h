@@ -25,8 +25,10 @@ struct Finished {
   fetch::KeptWindow kept;
   std::vector<store::Operation> puts;  // In place of that, once the Keeper has had it.
   std::optional<store::Experience> experience;
-  bool exact = false;          // As the line says. `usage` goes only by the rows.
-  std::vector<uint64_t> keys;  // See HashKeys.
+  bool exact = false;             // As the line says. `usage` goes only by the rows.
+  std::vector<uint64_t> keys;     // See HashKeys.
+  std::vector<uint32_t> missing;  // The switches that it names for its own window.
+  bool yields = false;            // Until the deadline, it leaves the commit to a better result.
 };
 
 // Sets all that says which result it is.

@@ -298,11 +298,13 @@ void Job::Absorb(SwitchRequest& request) {
 
 bool Job::CheckCutOff() {
   // A run that has had no room to ask would not notice by itself.
-  const bool lacks =
-      questions_.LacksMostSwitches() || (!WantsNothing() && !puller_.links().ReachesSwitches());
-  const bool was_cut_off = std::exchange(cut_off_, lacks);
-  if (was_cut_off && !cut_off_) began_ = SinceClose();
-  return cut_off_;
+  const Links& links = puller_.links();
+  const bool wants = !WantsNothing() || !questions_.open().empty();
+  const bool cut_off = wants && !links.ReachesSwitches();
+  const bool lacks_most =
+      cut_off || (wants && links.MostOweSince(context_.clock.Awake() - links.Patience()));
+  if (std::exchange(lacked_most_, lacks_most) && !lacks_most) began_ = SinceClose();
+  return cut_off;
 }
 
 void Job::PinEarly(std::function<void(std::vector<program::Focus>)> done) {

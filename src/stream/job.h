@@ -140,7 +140,7 @@ class Job {
   Nanos began_;  // After the close.
   const Nanos least_grace_;
   bool made_up_ = false;
-  bool cut_off_ = false;
+  bool lacked_most_ = false;  // Of the switches, as they were out of reach or late.
 
   fetch::Demand demand_;
   int64_t shown_ = 0;

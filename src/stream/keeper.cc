@@ -129,14 +129,18 @@ Keeper::Version::Version(const plan::PlannedQuery& query, const Context& context
 std::shared_ptr<const fetch::Earlier> Keeper::Recall(const Pending& pending) {
   Version& version = VersionOf(pending);
   const Nanos awake = context_.clock.Awake();
+  if (!version.results.contains(pending.window)) CheckOwnRows(pending.query->name, version);
   const auto [entry, is_new] = version.results.try_emplace(pending.window, Result{pending});
   Result& result = entry->second;
-  if (is_new) {
-    CheckOwnRows(pending.query->name, version);
-    const Nanos since_close = context_.SinceClose(pending.window);
+  if (is_new) version.FindLacking(result);
+  // It could not be committed before that window anyway, whose rows are then worth the same wait.
+  const Nanos since_close = context_.SinceClose(pending.window);
+  const bool follows_open = !result.lacking.empty() && results_.StoreWorks() &&
+                            *result.lacking.rbegin() >= FirstUncommitted(pending.query->name) &&
+                            since_close < context_.timing.naming_end;
+  if (is_new || follows_open) {
     const Nanos to_close = std::max<Nanos>(-since_close, 0);
     result.waits_until = awake + to_close + context_.timing.Grace(since_close + to_close) / 2;
-    version.FindLacking(result);
   }
   if (!result.earlier && (result.lacking.empty() || awake >= result.waits_until)) {
     fetch::Earlier earlier = KeptOrderOf(*pending.query).Own(version.rows.Recall(pending.window));
@@ -175,7 +179,7 @@ void Keeper::Keep(Finished& finished) {
 
 // A window's rows are those of its committed result. A run that lost the race may have found the
 // window gone from the switches, and one under a replaced plan may have read other switches.
-void Keeper::CheckOwnRows(const std::string& query, Version& version) const {
+void Keeper::CheckOwnRows(const std::string& query, Version& version) {
   const auto state = results_.queries().find(query);
   const bool won = state != results_.queries().end() && state->second.last_was_ours;
   const auto& cursors = results_.cursors().by_query;
@@ -187,6 +191,12 @@ void Keeper::CheckOwnRows(const std::string& query, Version& version) const {
         (window < won_before || window >= uncommitted))
       return window < won_before;
     version.rows.Forget(window);
+    std::erase_if(version.results, [&](const auto& own) {
+      const Result& result = own.second;
+      const bool misled = own.first > window && result.earlier && !result.earlier->known.empty();
+      if (misled) misled_.push_back(result.pending);
+      return misled;
+    });
     for (auto& [own, result] : version.results) version.FindLacking(result);
     return true;
   });
@@ -198,7 +208,7 @@ Window Keeper::FirstUncommitted(const std::string& query) const {
   return std::max(results_.settled(), cursor == cursors.end() ? 0 : cursor->second.last + 1);
 }
 
-void Keeper::Advance(Window closed) {
+std::vector<Pending> Keeper::Advance(Window closed) {
   // If the time is set back, windows are counted anew.
   if (closed < std::exchange(last_closed_, closed)) versions_.clear();
   std::erase_if(versions_, [&](const auto& entry) { return entry.second->idle_from <= closed; });
@@ -212,6 +222,7 @@ void Keeper::Advance(Window closed) {
     TakeIn(id.second, *version);
     if (!version->reading && version->fetched.empty() && results_.StoreWorks()) Read(id, version);
   }
+  return std::exchange(misled_, {});
 }
 
 void Keeper::Read(const Id& id, const std::shared_ptr<Version>& version) {

@@ -22,8 +22,9 @@ class Keeper {
   // Takes the rows out of the result, and gives it their put.
   void Keep(Finished& finished);
 
-  // Reads on, and forgets what no result needs.
-  void Advance(Window closed);
+  // Reads on, and forgets what no result needs. Returns the results that are to begin again, as
+  // their past was in doubt and came from a run that has lost the commit.
+  std::vector<Pending> Advance(Window closed);
 
   // Of the results that wait.
   std::set<Window> Windows() const;
@@ -63,7 +64,7 @@ class Keeper {
   using Id = std::pair<std::string, int64_t>;
 
   Version& VersionOf(const Pending& pending);
-  void CheckOwnRows(const std::string& query, Version& version) const;
+  void CheckOwnRows(const std::string& query, Version& version);
   void Read(const Id& id, const std::shared_ptr<Version>& version);
   void TakeIn(int64_t number, Version& version);
   int64_t Allowance(const Version& version);
@@ -72,6 +73,7 @@ class Keeper {
   const Context& context_;
   PendingResults& results_;
   std::map<Id, std::shared_ptr<Version>> versions_;
+  std::vector<Pending> misled_;
   Window last_closed_ = 0;
   SlidingSum taken_in_;  // In the last second.
 };

@@ -2,12 +2,14 @@
 
 #include <algorithm>
 
+#include "packet/timeline.h"
+
 namespace needlepoint::stream {
 namespace {
 
 constexpr int kCongestedFraction = 3;  // Of a pull's life.
-constexpr int kLagWindows = 3;  // For so long after most links were slow, that is expected again.
-constexpr size_t kMostUnheard = 16;  // That peers are asked to probe.
+constexpr int kLagWindows = 3;   // For so long after most links were slow, that is expected again.
+constexpr int kMostDoubts = 16;  // The switches that one ping has this node probe.
 
 }  // namespace
 
@@ -17,30 +19,68 @@ Links::State Links::StateOf(uint32_t switch_index) const {
   const Link& link = links_[switch_index];
   const Nanos awake = context_.clock.last_awake();
   const Nanos owed = awake - link.unanswered_since.value_or(awake);
-  // One that shows that it is alive may be in time for the next window.
-  const int waits = link.unanswered_since && link.heard > link.unanswered_since ? 2 : 1;
-  if (owed > waits * timing.switch_wait + 2 * usual_lag()) return State::kSilent;
+  // One that is alive when the next window closes may be in time for that.
+  const Nanos alive_for = link.heard.value_or(0) - link.unanswered_since.value_or(awake);
+  const int waits = alive_for > timing.window - timing.probe_interval ? 2 : 1;
+  if (awake - link.silent_since > waits * timing.switch_wait + 2 * usual_lag())
+    return State::kSilent;
+  if (owed - std::max<Nanos>(alive_for, 0) > Patience() + std::max<Nanos>(link.last_lags[1], 0))
+    return State::kOverdue;
   if (link.last_lags[1] + timing.round_trip > Patience()) return State::kSlow;
-  if (owed > Patience()) return State::kOverdue;
   const bool late = owed >= timing.round_trip + usual_lag() || awake < link.rests_until;
   return late ? State::kLate : State::kPrompt;
+}
+
+// A window counts once the switch has shown that it is sealed, or once it has to be.
+Window Links::LastAnswerable(const Link& link) const {
+  const Timing& timing = context_.timing;
+  return std::max(link.sealed,
+                  WindowOf(context_.clock.Trace() - timing.LatestSeal(), timing.window) - 1);
 }
 
 // The patience is that of now, as the first of many slow answers seems an exception when it comes.
 bool Links::IsAtFault(uint32_t switch_index, Window window) const {
   if (switch_index >= links_.size()) return false;
+  const Timing& timing = context_.timing;
   const Link& link = links_[switch_index];
-  const bool can_answer =
-      link.owed <= link.sealed ||
-      (link.owed != kNever && context_.SinceClose(link.owed) >= context_.timing.switch_wait);
-  const Nanos longest = std::max(can_answer ? context_.clock.Awake() - link.owed_since : 0,
-                                 link.stalled_in >= window ? link.stall : 0);
   const State state = StateOf(switch_index);
-  return longest > Patience() || state == State::kSlow || state == State::kSilent;
+  if (state == State::kSilent) return ReachesSwitches() || IsConfirmed(switch_index);
+  if (window > LastAnswerable(link)) return false;
+  const Nanos awake = context_.clock.Awake();
+  const Nanos wait = link.owed <= std::max(window, link.sealed) ? awake - link.owed_since : 0;
+  // After a late answer that leaves no time for the patience, it has only a round trip.
+  const Nanos deadline = awake - context_.SinceClose(window) + timing.deadline;
+  if (window <= link.sealed &&
+      link.answered_late > deadline - timing.patience - timing.round_trip &&
+      HasBeenLate(switch_index) && wait > timing.round_trip + usual_lag())
+    return IsConfirmed(switch_index, /*by_last_wait=*/true);
+  return (wait > Patience() || state == State::kSlow) && IsConfirmed(switch_index);
+}
+
+Nanos Links::StallSince(uint32_t switch_index, Window window, Nanos asked) const {
+  if (switch_index >= links_.size()) return 0;
+  const Stall& stall = links_[switch_index].stall;
+  return stall.ended > asked && window <= stall.last ? stall.length : 0;
+}
+
+// A switch that has just come back answers one node a little sooner than another.
+bool Links::IsConfirmed(uint32_t switch_index, bool by_last_wait) const {
+  const Timing& timing = context_.timing;
+  const Link& link = links_[switch_index];
+  const Nanos awake = context_.clock.Awake();
+  const auto& heard = link.heard_by_peers;
+  if (heard && awake - heard->first >= timing.round_trip && awake - heard->second <= Patience())
+    return false;
+  // Two nodes that are cut off would confirm each other.
+  if (peers_hear_more_ && !ReachesMostSwitches()) return false;
+  // Peers take a second to find what a switch that has just stood still is doing again.
+  by_last_wait |= link.was_mute && HasBeenLate(switch_index);
+  return alone_ || link.confirmed >= awake - (by_last_wait ? timing.window : timing.patience);
 }
 
 bool Links::HasBeenLate(uint32_t switch_index) const {
-  return switch_index < links_.size() && context_.clock.Awake() < links_[switch_index].late_until;
+  return switch_index < links_.size() &&
+         links_[switch_index].answered_late > context_.clock.Awake() - context_.timing.window;
 }
 
 bool Links::IsCongested(uint32_t switch_index) const {
@@ -55,14 +95,24 @@ bool Links::TakesPulls(uint32_t switch_index) const {
   return !is_busy && awake >= link.rests_until && StateOf(switch_index) != State::kSilent;
 }
 
-void Links::NoteSent(uint32_t switch_index, Window window, Nanos answerable, bool is_probe) {
+void Links::NoteSent(uint32_t switch_index, Window window, Nanos answerable, Purpose purpose) {
   Link& link = links_[switch_index];
   // Further pulls do not put off the probe for one that is not answered.
-  if (!link.unanswered_since || is_probe) link.last_sent = answerable;
+  if (!link.unanswered_since || purpose == Purpose::kProbe) link.last_sent = answerable;
   if (!link.unanswered_since) link.unanswered_since = answerable;
+  const Window open = WindowOf(context_.clock.Trace(), context_.timing.window);
+  const Nanos next_close = context_.clock.Awake() - context_.SinceClose(open);
+  link.silent_since =
+      std::min(link.silent_since, purpose == Purpose::kResult ? answerable : next_close);
+  if (purpose == Purpose::kResult) link.needed_until = answerable + context_.timing.promised;
+  NoteOwed(switch_index, window, answerable);
+}
+
+void Links::NoteOwed(uint32_t switch_index, Window window, Nanos answerable) {
+  Link& link = links_[switch_index];
   if (window == 0 || window >= link.owed) return;
+  if (link.owed > link.sealed) link.owed_since = answerable;
   link.owed = window;
-  link.owed_since = answerable;
 }
 
 void Links::RecentLag::Note(Nanos latest, Nanos now, Nanos memory) {
@@ -83,28 +133,39 @@ void Links::NoteLag(uint32_t switch_index, Nanos lag) {
   link.rests_until = clogged ? context_.clock.Awake() + queue : 0;
 }
 
+void Links::NoteUnsealed(uint32_t switch_index, Window window) {
+  Link& link = links_[switch_index];
+  if (StateOf(switch_index) != State::kSilent) link.heard = context_.clock.Awake();
+  if (window <= link.owed) link.confirmed = context_.clock.Awake();
+}
+
 void Links::NoteAnswer(uint32_t switch_index, const protocol::Report& report, bool settles) {
   Link& link = links_[switch_index];
-  link.heard = context_.clock.Awake();
+  const Nanos awake = context_.clock.Awake();
   link.doubted = false;
   link.holds_from = report.holds_from;
   link.down_since = report.link_down_since;
-  if (!settles) return;
+  if (!settles) return NoteUnsealed(switch_index, link.owed);
   // When most switches were silent and one comes back, the fault was probably this node's.
   // A pull may have waited for the new connection, so a link that is back can count as slow.
-  const Nanos long_ago = *link.heard - context_.timing.silent_after - 2 * usual_lag();
+  const Nanos long_ago = awake - context_.timing.silent_after - 2 * usual_lag();
   if ((StateOf(switch_index) >= State::kOverdue && !ReachesMostSwitches()) ||
       (link.unanswered_since.value_or(kNever) <= long_ago && MostOweSince(long_ago)))
     ForgiveSilence();
-  const Nanos took = *link.heard - link.owed_since;
-  if (std::exchange(link.owed, kNever) <= link.sealed && took > Patience()) {
-    link.stall = std::max(took, link.stalled_in == link.sealed ? link.stall : 0);
-    link.stalled_in = link.sealed;
+  const Nanos took = awake - link.owed_since;
+  if (link.owed != kNever && took > Patience() && link.owed <= LastAnswerable(link) &&
+      IsConfirmed(switch_index))
+    link.stall = {LastAnswerable(link), took, awake};
+  const bool waited = awake - link.unanswered_since.value_or(awake) > Patience();
+  if (waited || StateOf(switch_index) >= State::kSlow) {
+    if (waited) link.was_mute = link.heard <= link.unanswered_since;
+    link.answered_late = awake;
   }
+  link.heard = link.answered = awake;
   link.sealed = std::max(link.sealed, report.window);
-  if (StateOf(switch_index) >= State::kSlow)
-    link.late_until = context_.clock.Awake() + context_.timing.window;
+  link.owed = link.silent_since = kNever;
   link.unanswered_since.reset();
+  link.heard_by_peers.reset();
 }
 
 // Switches that are late in turn do not add up to a slow network, so each link's lag is soon
@@ -171,34 +232,61 @@ void Links::Tick() {
   CompareWithPeers();
 }
 
-// A switch that has just come back answers one node a little sooner than another.
 void Links::CompareWithPeers() {
   const Timing& timing = context_.timing;
   const Nanos awake = context_.clock.Awake();
   unheard_.clear();
-  peers_reach_more_ = false;
-  for (const uint32_t index : context_.roster.witnesses) {
-    if (index >= links_.size()) break;
-    const bool overdue = StateOf(index) >= State::kOverdue;
+  peers_hear_more_ = peers_reach_more_ = false;
+  for (uint32_t index = 0; index < links_.size(); ++index) {
+    const State state = StateOf(index);
     auto& heard = links_[index].heard_by_peers;
-    if (!overdue || (heard && awake - heard->second > timing.silent_after)) heard.reset();
-    peers_reach_more_ |= heard && heard->second - heard->first >= timing.patience;
-    if (overdue) unheard_.push_back(index);
+    // One that is drained or removed matters only while results still ask it about old windows.
+    const bool matters = state >= State::kSlow &&
+                         (context_.roster.IsWitness(index) || awake < links_[index].needed_until);
+    if (heard &&
+        (!matters || awake - heard->second > std::max(timing.silent_after, timing.switch_wait)))
+      heard.reset();
+    if (matters) unheard_.push_back(index);
+    // A link that is only slow is no reason for a takeover, as that would slow it further.
+    if (!heard || state < State::kOverdue) continue;
+    peers_hear_more_ = true;
+    peers_reach_more_ |= awake - heard->first >= timing.round_trip;
   }
-  if (!ReachesMostSwitches()) unheard_.clear();
-  unheard_.resize(std::min(unheard_.size(), kMostUnheard));
 }
 
-bool Links::PeersHearMore() const {
-  return std::ranges::any_of(
-      unheard_, [&](uint32_t index) { return links_[index].heard_by_peers.has_value(); });
+void Links::Testify(const std::vector<uint32_t>& asked, protocol::Pong& pong) {
+  const Nanos lately = context_.clock.Awake() - context_.timing.probe_interval;
+  std::vector<uint32_t> unheard;
+  // If most links are slow, probes would slow them more.
+  int doubts = 2 * asked.size() > context_.roster.witnesses.size() ? 0 : kMostDoubts;
+  for (const uint32_t index : asked) {
+    if (index >= links_.size()) continue;
+    Link& link = links_[index];
+    if (StateOf(index) >= State::kSlow) {
+      unheard.push_back(index);
+    } else if (link.answered > lately) {
+      pong.heard.push_back(index);
+    } else if (!link.unanswered_since && doubts-- > 0) {
+      link.doubted = true;
+    }
+  }
+  if (!unheard.empty() && context_.roster.level >= protocol::kWitnessLevel)
+    pong.unheard = std::move(unheard);
 }
 
-void Links::NoteHeardByPeer(uint32_t switch_index) {
-  if (StateOf(switch_index) < State::kOverdue) return;
-  auto& heard = links_[switch_index].heard_by_peers;
+void Links::NoteTestimony(const protocol::Pong& pong) {
   const Nanos awake = context_.clock.Awake();
-  heard = {heard ? heard->first : awake, awake};
+  for (const uint32_t index : pong.unheard.value_or(std::vector<uint32_t>())) {
+    if (index < links_.size()) links_[index].confirmed = awake;
+  }
+  for (const uint32_t index : pong.heard) {
+    if (index >= links_.size()) continue;
+    Link& link = links_[index];
+    // The peer may have heard it just before this node's wait began.
+    if (awake - link.unanswered_since.value_or(awake) <= Patience()) continue;
+    link.heard_by_peers = {link.heard_by_peers ? link.heard_by_peers->first : awake, awake};
+    link.silent_since = std::max(link.silent_since, awake);
+  }
 }
 
 void Links::ForgiveSilence() {
@@ -210,27 +298,14 @@ void Links::ForgiveSilence(uint32_t switch_index) {
   Link& link = links_[switch_index];
   if (link.unanswered_since) link.unanswered_since = context_.clock.Awake();
   link.owed_since = context_.clock.Awake();
-}
-
-std::optional<bool> Links::Answers(uint32_t switch_index) {
-  if (switch_index >= links_.size()) return false;
-  Link& link = links_[switch_index];
-  if (StateOf(switch_index) >= State::kOverdue) return false;
-  if (link.heard && context_.clock.Awake() - *link.heard < context_.timing.probe_interval)
-    return true;
-  link.doubted = true;
-  return std::nullopt;
+  link.silent_since = std::max(link.silent_since, link.owed_since);
+  link.heard_by_peers.reset();
 }
 
 bool Links::MostOweSince(Nanos time) const {
   return most_owe_from_ <= time && context_.roster.HoldsForMost([&](uint32_t index) {
     return index < links_.size() && links_[index].unanswered_since.value_or(kNever) <= time;
   });
-}
-
-bool Links::MayBeCutOff() const {
-  return PeersHearMore() ||
-         MostOweSince(context_.clock.Awake() - context_.timing.round_trip - usual_lag());
 }
 
 bool Links::ReachesMostSwitches() const {

@@ -96,6 +96,7 @@ void LookAhead::Ask() {
   questions_.emplace(context_, puller_.links(), asks.size());
   // The pull must not wait for the open window's seal.
   const auto round = std::make_shared<Round>(*window_ - 1, std::move(asks));
+  round->previews = true;
   for (SwitchRequest& request : round->requests)
     request.expected = static_cast<double>(request.Cost());
   questions_->Open(round, [this](const SwitchRequest& request) {

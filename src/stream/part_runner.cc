@@ -175,15 +175,16 @@ void PartRunner::LeaveToOthers(Part& part) {
   // Waiting for a peer that does not answer would hold up every window of a backlog.
   const bool waits_in_vain = help == Standby::Help::kUnlikely && timing.IsLate(since_close) &&
                              job.questions().HasHeardAny();
-  if (help == Standby::Help::kNone || waits_in_vain) {
-    // Its peers also seem cut off while most switches are slow, and may yet make the result exact.
+  if ((help == Standby::Help::kNone || waits_in_vain) && !puller_.links().PeersHearMore()) {
+    // Nodes further down the line may yet make the result exact.
     if (due || (job.WantsNothing() && !job.questions().Expected() &&
                 since_close >= timing.naming_end + timing.round_trip))
       End(part, job.questions().Unheard());
   } else if (due && since_close >= timing.last_resort) {
-    // They answer a peer, or this node hears nobody at all.
-    const bool excused = help == Standby::Help::kAtHand || !job.questions().HasHeardAny();
-    End(part, excused ? std::vector<uint32_t>{} : job.questions().Unheard());
+    // If no node reaches them all, alerts need the suspects of the switches that this one does.
+    const bool is_best = help != Standby::Help::kAtHand && job.questions().HasHeardAny();
+    End(part,
+        job.questions().HasHeardAny() ? job.questions().Unheard(is_best) : std::vector<uint32_t>());
   }
 }
 
@@ -191,12 +192,10 @@ void PartRunner::EndIfOver(Part& part) {
   const Job& job = *part.job;
   if (job.worker().busy()) return;
   if (ShouldReturn(part)) return Return(part, true);
-  if (!part.abridge && !IsOver(part)) return;
-  std::vector<uint32_t> unheard = job.questions().Unheard();
-  // While it waited for those, this node may have been cut off without asking any other.
-  if (part.abridge || unheard.empty() || !puller_.links().MayBeCutOff() ||
-      job.SinceClose() >= job.Deadline() + context_.timing.round_trip)
-    End(part, std::move(unheard));
+  // A peer that hears more may be about to take the result over.
+  const bool may_yield = puller_.links().PeersHearMore() && !job.questions().open().empty() &&
+                         job.SinceClose() < job.Deadline() + context_.timing.round_trip;
+  if (part.abridge || (IsOver(part) && !may_yield)) End(part, job.questions().Unheard());
 }
 
 bool PartRunner::ShouldReturn(const Part& part) const {
@@ -239,19 +238,15 @@ bool PartRunner::IsOver(const Part& part) const {
                         (job.demand().futile && !job.finishes() && !job.questions().Expected()) ||
                         // Only the runs that can finish may yet leave it more.
                         (job.Parked() && std::ranges::none_of(Jobs(), &Job::finishes));
-  // A successor with nothing to show must not overtake an owner that only waits for slow switches.
-  if (IsOwn(part) && job.pending().rank > 0 && !job.questions().HasHeardAny()) return false;
-  // A round that has just gone out either comes back soon or shows that this node is cut off.
-  return (part.stop || (gives_up && !job.questions().MostOweSince(context_.clock.Awake()))) &&
-         !job.questions().ExpectsFirstAnswers();
+  return (part.stop || gives_up) && !job.questions().ExpectsFirstAnswers();
 }
 
-void PartRunner::End(Part& part, std::vector<uint32_t> unheard) {
+void PartRunner::End(Part& part, const std::vector<uint32_t>& unheard) {
   part.ending = true;
   if (part.stop) part.job->NoteThrottledPart();
   protocol::PartReport report = Describe(part, State::kDone);
-  report.unheard = std::move(unheard);
-  part.job->Finish(report.unheard, [this, &part, report](fetch::Conclusion conclusion) {
+  report.unheard = part.job->questions().Stalled();
+  part.job->Finish(unheard, [this, &part, report](fetch::Conclusion conclusion) {
     const Pending& pending = part.job->pending();
     Memory& memory = memories_[MemoryKeyOf(pending, part.terms)];
     // After a first round that ran out of time, the next run's questions would only be longer.
@@ -408,6 +403,16 @@ bool PartRunner::HoldsPeersParts() const {
 }
 
 void PartRunner::MakeUpForPause() { std::ranges::for_each(Jobs(), &Job::MakeUpForPause); }
+
+void PartRunner::DropOwn(const Pending& pending) {
+  parts_.remove_if([&](Part& part) {
+    if (!IsOwn(part) || part.terms.window != pending.window ||
+        part.terms.query != pending.query->name)
+      return false;
+    Drop(part);
+    return by_id_.erase(part.terms.id) > 0;
+  });
+}
 
 void PartRunner::AbandonAll() {
   for (Part& part : parts_) Drop(part);

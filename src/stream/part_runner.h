@@ -47,6 +47,7 @@ class PartRunner {
   Notifier& notifier() { return notifier_; }
 
   void MakeUpForPause();
+  void DropOwn(const Pending& pending);
   void AbandonAll();
 
  private:
@@ -88,7 +89,7 @@ class PartRunner {
   void EndIfOver(Part& part);
   bool ShouldReturn(const Part& part) const;
   bool IsOver(const Part& part) const;
-  void End(Part& part, std::vector<uint32_t> unheard);
+  void End(Part& part, const std::vector<uint32_t>& unheard);
   void EndWithNothing(Part& part);
   void KeepFindings(Part& part, protocol::PartReport report, fetch::Findings findings);
   void Answer(Part& part);

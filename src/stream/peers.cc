@@ -50,7 +50,7 @@ Peers::Health Peers::Check(uint32_t node) {
   peer.checked = awake;
   // Pings pile up at a paused node, and count against its budget when it wakes, so they thin out.
   const Nanos silence =
-      peer.unanswered_since ? *peer.pinged - std::max(*peer.unanswered_since, peer.disagreed) : 0;
+      peer.unanswered_since ? *peer.pinged - std::max(*peer.unanswered_since, peer.stirred) : 0;
   const Nanos interval =
       std::max(timing.ping_interval, std::min(silence, kLongestPingGapWindows * timing.window));
   if ((!peer.pinged || awake - *peer.pinged >= interval) && MakeRoomForPong()) {
@@ -58,13 +58,17 @@ Peers::Health Peers::Check(uint32_t node) {
     peer.pinged = awake;
     context_.tell(node, protocol::Ping{context_.environment.Now(), links_.Unheard()});
   }
-  if (peer.unanswered_since && awake - *peer.unanswered_since >= timing.pong_wait) {
-    return Health::kSilent;
-  }
-  if (!peer.ponged || awake - *peer.ponged > timing.ping_interval + timing.pong_wait) {
-    return Health::kUnknown;
-  }
-  return peer.health;
+  return HealthOf(node);
+}
+
+Peers::Health Peers::HealthOf(uint32_t node) const {
+  const Timing& timing = context_.timing;
+  if (Silence(node) >= timing.pong_wait) return Health::kSilent;
+  const auto peer = peers_.find(node);
+  const bool is_fresh =
+      peer != peers_.end() &&
+      peer->second.ponged >= context_.clock.Awake() - timing.ping_interval - timing.pong_wait;
+  return is_fresh ? peer->second.health : Health::kUnknown;
 }
 
 bool Peers::MayOnlyQueue(uint32_t node) const {
@@ -121,20 +125,26 @@ void Peers::AskAround() {
   const size_t askable = std::min(kAskedPeers, others);
   const size_t count = std::min<size_t>(kNearRank, others);
   const size_t next = std::ranges::upper_bound(nodes, context_.index) - nodes.begin();
+  bool alone = true;
   for (size_t i = 0; i < count; ++i) {
-    const size_t asked = (first_asked_ + i * askable / count) % askable;
-    Check(nodes[(next + asked * others / askable) % nodes.size()]);
+    // The first stays, as it takes longer to find that a switch does not answer.
+    const size_t asked =
+        i == 0 ? 0 : 1 + (first_asked_ + (i - 1) * (askable - 1) / (count - 1)) % (askable - 1);
+    const uint32_t node = nodes[(next + asked * others / askable) % nodes.size()];
+    Check(node);
+    alone &= i == 0 ? Silence(node) >= context_.timing.silent_after : Silence(node) > 0;
   }
+  links_.SetAlone(alone || context_.roster.level < protocol::kWitnessLevel);
 }
 
 void Peers::Receive(uint32_t node, const protocol::Pong& pong) {
   Peer& peer = peers_[node];
   // A node with another idea of the time cannot be relied on to close windows.
   if (!context_.clock.Compare(pong.sent, pong.clock)) {
-    peer.disagreed = context_.clock.Awake();
+    peer.stirred = context_.clock.Awake();
     return;
   }
-  for (const uint32_t index : pong.heard) links_.NoteHeardByPeer(index);
+  links_.NoteTestimony(pong);
   peer.unanswered_since.reset();
   peer.ponged = context_.clock.Awake();
   const Health health = pong.able               ? Health::kAble

@@ -23,6 +23,7 @@ class Peers {
 
   // Pings the node, if it is time.
   Health Check(uint32_t node);
+  Health HealthOf(uint32_t node) const;
 
   // For how long this node's slow links would explain that another hears nothing.
   Nanos QueueAllowance() const { return 4 * links_.usual_lag(); }
@@ -37,11 +38,12 @@ class Peers {
   // window.
   std::vector<uint32_t> FailedPredecessors(bool able);
 
-  // If any switch does not answer this node, pings a few others to learn if it answers them. They
-  // change until one says so: a node's neighbours often share its faults.
+  // If any switch does not answer this node, pings a few others to learn if it answers them. All
+  // but one change until one says so: a node's neighbours often share its faults.
   void AskAround();
 
   void Receive(uint32_t node, const protocol::Pong& pong);
+  void NotePing(uint32_t node) { peers_[node].stirred = context_.clock.Awake(); }
 
   // Forgets what a pause or a step of the clock has made stale.
   void Reset();
@@ -52,7 +54,8 @@ class Peers {
     std::optional<Nanos> pinged;
     std::optional<Nanos> unanswered_since;
     std::optional<Nanos> ponged;
-    Nanos disagreed = 0;               // With this node's clock, which does not count as an answer.
+    // It last showed that it runs: by a ping, or by a pong with another time, which is no answer.
+    Nanos stirred = 0;
     Health health = Health::kUnknown;  // As it said.
     Nanos since = 0;                   // When it first said so.
   };

@@ -34,15 +34,20 @@ PendingResults::PendingResults(const Context& context, store::Store& store)
 
 void PendingResults::Advance(Window closed) {
   const Nanos now = context_.clock.Trace();
-  store_works_ = cursors_.revision > 0 && !last_failed_ &&
-                 (running_since_.empty() || context_.clock.Awake() - *running_since_.begin() <
-                                                context_.timing.store_patience);
+  store_works_ = cursors_.revision > 0 && last_outcome_.ok() && StoreProblem().empty();
   last_trouble_ = store_works_ ? std::min(last_trouble_, now) : now;
   if (!plans_.Ready()) return;
   if (cursors_.revision > 0) List(closed);
   if (context_.clock.Awake() < read_not_before_) return;
   AuditIfRoom(closed);
   if (cursors_.revision > 0 && reads_ == 0) ReadNearIfDue(closed);
+}
+
+std::string_view PendingResults::StoreProblem() const {
+  if (!last_outcome_.ok()) return {last_outcome_.message().data(), last_outcome_.message().size()};
+  const bool hangs = !running_since_.empty() && context_.clock.Awake() - *running_since_.begin() >=
+                                                    context_.timing.store_patience;
+  return hangs ? "a call has not returned in time" : "";
 }
 
 bool PendingResults::Stands(const Pending& pending) const {
@@ -188,8 +193,8 @@ void PendingResults::Run(store::Txn txn,
   store_.Run(std::move(txn),
              [this, running, done = std::move(done)](absl::StatusOr<store::TxnResult> result) {
                running_since_.erase(running);
-               last_failed_ = !result.ok();
-               if (last_failed_) {
+               last_outcome_ = result.status();
+               if (!result.ok()) {
                  Doubt();
                  read_not_before_ = context_.clock.Awake() + context_.timing.store_retry;
                }

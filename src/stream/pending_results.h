@@ -98,6 +98,7 @@ class PendingResults {
   // Runs a transaction, and judges the store's health by it.
   void Run(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done);
   bool StoreWorks() const { return store_works_; }
+  std::string_view StoreProblem() const;  // Empty if there is none, or none yet.
   Nanos LastStoreTrouble() const { return last_trouble_; }
 
   // What this node knows of one query's cursor, for a commit to rest on.
@@ -154,7 +155,7 @@ class PendingResults {
   bool released_ = false;
 
   std::multiset<Nanos> running_since_;  // Transactions, in awake time.
-  bool last_failed_ = false;
+  absl::Status last_outcome_;
   bool store_works_ = false;
   Nanos last_trouble_ = 0;
   Nanos cursors_read_ = 0;  // The last near reading that named any.

@@ -58,7 +58,7 @@ Puller::Puller(const Context& context, timekeeping::ClusterClock& time)
     : context_(context),
       time_(time),
       first_id_(context.environment.Random() / 4 + 1),
-      first_to_probe_(Mix(context.index) >> 40) {}
+      awaited_probes_{static_cast<uint32_t>(Mix(context.index) >> 40)} {}
 
 void Puller::Add(Round& round) {
   if (round.requests.empty()) return;
@@ -101,13 +101,15 @@ void Puller::Flush() {
   if (!serving.empty()) MakeRoomFor(serving.back());
   SendRequests();
   // The node looks for work far more often than a walk over a thousand switches finds any.
-  if (std::exchange(ticked_, false)) SendProbes();
+  if (!std::exchange(ticked_, false)) return;
+  SendProbes(awaited_probes_, false);
+  SendProbes(silent_probes_, true);
 }
 
-void Puller::SendProbes() {
+void Puller::SendProbes(ProbeLine& line, bool to_silent) {
   const Nanos awake = context_.clock.Awake();
   const Nanos interval = context_.timing.probe_interval;
-  const uint32_t first = first_to_probe_;
+  const uint32_t first = line.first;
   const bool most_owe = links_.MostOweSince(awake - interval);
   const std::optional<Nanos> lapse = links_.lapse();
   const int64_t most_vain = awake < probes_help_until_ ? kNever
@@ -118,21 +120,24 @@ void Puller::SendProbes() {
     const Links::Link& link = links_[index];
     Outbox& outbox = outboxes_[index];
     if (link.last_sent && awake - *link.last_sent < links_.ProbeGap(index)) continue;
+    const bool is_silent =
+        link.unanswered_since &&
+        (!context_.roster.IsWitness(index) || links_.StateOf(index) == Links::State::kSilent);
+    if (is_silent != to_silent) continue;
     DropClosed(outbox.requests);
     // Whether one switch is down or this node is cut off shows only by asking the others.
     const bool untried = lapse ? link.last_sent <= lapse && !link.unanswered_since
                                : !link.last_sent && !time_.Agreed();
     const bool has_news = recounts_.Untold(index) || recount_notices_.Untold(index);
-    if (!untried && !((NeedsProbe(index) || has_news) && vain_probes_.At(awake) < most_vain))
-      continue;
+    if (!untried && !((NeedsProbe(index) || has_news) && line.vain.At(awake) < most_vain)) continue;
     if (outbox.requests.empty() && !std::ranges::binary_search(context_.roster.switches, index)) {
       continue;
     }
     if (context_.budget.Available() <= 0) continue;
     Probe(index);
     if (untried) continue;
-    vain_probes_.Add(1, awake + interval);
-    first_to_probe_ = index + 1;
+    line.vain.Add(1, awake + interval);
+    line.first = index + 1;
   }
 }
 
@@ -231,12 +236,6 @@ void Puller::Probe(uint32_t switch_index) {
   Sent probe{.switch_index = switch_index};
   const Window closed = WindowOf(context_.clock.Trace(), context_.timing.window) - 1;
   const Links::Link& link = links_[switch_index];
-  // The next window's runs have to know whether it is dead, or only far behind.
-  const Nanos long_ago =
-      context_.clock.Awake() - context_.timing.window + context_.timing.probe_interval;
-  if (link.unanswered_since.value_or(kNever) < long_ago && link.heard <= link.unanswered_since &&
-      links_.StateOf(switch_index) != Links::State::kSilent && context_.budget.Available() > 1)
-    Send(probe, {});
   Window earliest = link.owed;
   DropClosed(outboxes_[switch_index].requests);
   for (const auto& request : outboxes_[switch_index].requests) {
@@ -254,7 +253,11 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   sent.steady = time_.Steady();
   sent.awake = context_.clock.Awake();
   sent.answerable = context_.AnswerableAt(sent.window);
-  links_.NoteSent(sent.switch_index, sent.window, sent.answerable, sent.parts.empty());
+  const auto previews = [](const Sent::Part& part) { return part.request->round->previews; };
+  links_.NoteSent(sent.switch_index, sent.window, sent.answerable,
+                  sent.parts.empty()                          ? Links::Purpose::kProbe
+                  : std::ranges::all_of(sent.parts, previews) ? Links::Purpose::kPreview
+                                                              : Links::Purpose::kResult);
   context_.budget.Grant(sent.credit);
   // A pull that outlives its credit in a queue has to be followed by another, through the same
   // queue.
@@ -268,6 +271,7 @@ void Puller::Send(Sent sent, protocol::Pull pull) {
   pull.expires = sent.clock + context_.timing.pull_life + sent.grace;
   pull.earliest = sent.clock - context_.timing.clock_tolerance;
   pull.time_agreed = time_.Agreed();
+  if (context_.roster.level >= protocol::kWitnessLevel) pull.wants_excuse = true;
   if (recounts_.HasSample({sent.window, sent.window}, sent.switch_index)) pull.has_sample = true;
   pull.recounted = outboxes_[sent.switch_index].recounted = recounts_.Untold(sent.switch_index);
   pull.recounted_windows = sent.recounted_windows = recount_notices_.Untold(sent.switch_index);
@@ -357,6 +361,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
     if (!time_.NotAhead()) links_.ForgiveSilence();
     return;
   }
+  if (report.unsealed) return links_.NoteUnsealed(switch_index, sent.window);
   const Nanos lag = context_.clock.Awake() - sent.answerable - context_.timing.round_trip;
   links_.NoteLag(switch_index, lag);
   if (report.only_clock) return;
@@ -376,7 +381,7 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   // The probe has ended a silence, and others may too.
   if (settles && lag <= 0 && sent.parts.empty() &&
       links_[switch_index].unanswered_since.value_or(kNever) < sent.awake) {
-    vain_probes_ = {};
+    awaited_probes_.vain = silent_probes_.vain = {};
     probes_help_until_ = context_.clock.Awake() + context_.timing.answer_gap;
   }
   links_.NoteAnswer(switch_index, report, settles);
@@ -386,6 +391,10 @@ void Puller::Receive(uint32_t switch_index, protocol::Report report, size_t byte
   for (const auto& request : outbox.requests) {
     if (request->state == kWaiting) {
       credits_.LineUp(*request);
+    } else if (const auto later = request->pull > id ? sent_.find(request->pull) : sent_.end();
+               later != sent_.end()) {
+      links_.NoteOwed(switch_index, later->second.window,
+                      context_.AnswerableAt(later->second.window));
     } else if (request->pull < id && request->round->window <= sent.window &&
                (sent.parts.empty() ||
                 sent.awake - request->last_sent > context_.timing.probe_interval)) {

@@ -78,6 +78,11 @@ class Puller {
     std::optional<Recounts::Span> recounted_windows;
   };
 
+  struct ProbeLine {
+    uint32_t first = 0;  // Nodes differ, or all would probe the same few switches.
+    SlidingSum vain;     // Since one last ended a silence.
+  };
+
   void MakeRoomFor(uint32_t switch_index);
   int64_t MostTuples(uint32_t switch_index) const;
   void NoteLoss(Outbox& outbox, SwitchRequest& request);
@@ -86,7 +91,7 @@ class Puller {
   Nanos SweepGap() const;
   void SendRequests();
   void Send(const Draft& draft, bool begins_sweep);
-  void SendProbes();
+  void SendProbes(ProbeLine& line, bool to_silent);
   bool NeedsProbe(uint32_t switch_index) const;
   void Probe(uint32_t switch_index);
   void Send(Sent sent, protocol::Pull pull);
@@ -117,11 +122,12 @@ class Puller {
   // A pull costs far more than a question in it. So a wide sweep is followed by a pause, in which
   // wide rounds gather. These are in awake time too.
   Nanos pulls_paid_off_ = 0;
-  Nanos next_sweep_ = kNever;    // Of the rounds that wait, if there are any.
-  bool ticked_ = true;           // Since the last Flush.
-  uint32_t first_to_probe_;      // Nodes differ, or all would probe the same few switches.
+  Nanos next_sweep_ = kNever;  // Of the rounds that wait, if there are any.
+  bool ticked_ = true;         // Since the last Flush.
+  // However many switches are silent or drained, they take no turns from those that runs await.
+  ProbeLine awaited_probes_;
+  ProbeLine silent_probes_ = awaited_probes_;
   Nanos probes_help_until_ = 0;  // In awake time: one has just ended a silence promptly.
-  SlidingSum vain_probes_;       // Since one last ended a silence.
 };
 
 }  // namespace needlepoint::stream

@@ -1,6 +1,7 @@
 #include "stream/questions.h"
 
 #include <algorithm>
+#include <set>
 
 namespace needlepoint::stream {
 namespace {
@@ -11,6 +12,10 @@ bool AreMostWitnesses(const Roster& roster, auto&& requests) {
     return roster.IsWitness(one->switch_index);
   };
   return 2 * std::ranges::count_if(requests, is_witness) > std::ssize(roster.witnesses);
+}
+
+Nanos StallOf(const Links& links, const SwitchRequest& request) {
+  return links.StallSince(request.switch_index, request.round->window, request.round->opened);
 }
 
 }  // namespace
@@ -36,10 +41,13 @@ void Questions::Open(const std::shared_ptr<Round>& round,
   if (awaited_ == 0) due_ = context_.AnswerableAt(round->window) + context_.timing.round_trip;
   rounds_.push_back(round);
   round->account = account_;
+  round->opened = context_.clock.Awake();
   for (SwitchRequest& request : round->requests) open_.push_back(&request);
   awaited_ += round->requests.size();
   round->on_answer = [this, on_answer = std::move(on_answer)](SwitchRequest& request) {
     heard_[request.switch_index] = true;
+    if (const Nanos stall = StallOf(links_, request))
+      stalls_.emplace_back(request.switch_index, stall);
     due_ = std::max(due_, context_.clock.Awake() + context_.timing.answer_gap);
     Close(request);
     on_answer(request);
@@ -130,38 +138,30 @@ bool Questions::ExpectsFirstAnswers() const {
   });
 }
 
-bool Questions::MostOweSince(Nanos time) const {
-  const size_t half = context_.roster.witnesses.size() / 2;
-  if (time < most_owe_from_ || Survey().sent <= half) return false;
-  std::vector<Nanos> times;
-  for (const SwitchRequest* request : open()) {
-    if (context_.roster.IsWitness(request->switch_index)) times.push_back(request->first_sent);
-  }
-  if (times.size() <= half) return false;
-  std::ranges::nth_element(times, times.begin() + static_cast<ptrdiff_t>(half));
-  most_owe_from_ = std::min(times[half], context_.clock.Awake());
-  return times[half] <= time;
-}
-
-bool Questions::LacksMostSwitches() const {
-  const Nanos long_ago = context_.clock.Awake() - links_.Patience();
-  if (links_.ReachesSwitches()) return MostOweSince(long_ago);
-  // However lately this run has asked, it would blame a switch that owes another run an answer.
-  return std::ranges::any_of(open(), [&](const SwitchRequest* request) {
-    return request->first_sent <= long_ago ||
-           links_.StateOf(request->switch_index) >= Links::State::kOverdue;
-  });
-}
-
-std::vector<uint32_t> Questions::Unheard() const {
+std::vector<uint32_t> Questions::Unheard(bool on_own_word) const {
   std::vector<uint32_t> unheard;
   for (const SwitchRequest* request : open()) {
-    if (links_.IsAtFault(request->switch_index, request->round->window) &&
-        (!heard_[request->switch_index] || request->given_up))
-      unheard.push_back(request->switch_index);
+    const uint32_t index = request->switch_index;
+    if ((!heard_[index] || request->given_up) &&
+        (links_.IsAtFault(index, request->round->window) ||
+         (on_own_word && links_.StateOf(index) >= Links::State::kOverdue)))
+      unheard.push_back(index);
   }
   std::ranges::sort(unheard);
   return unheard;
+}
+
+std::vector<uint32_t> Questions::Stalled() const {
+  std::set<uint32_t> stalled;
+  for (const auto& [index, stall] : stalls_) {
+    if (stall > links_.Patience()) stalled.insert(index);
+  }
+  for (const SwitchRequest* request : open()) {
+    if (StallOf(links_, *request) > links_.Patience() ||
+        links_.IsAtFault(request->switch_index, request->round->window))
+      stalled.insert(request->switch_index);
+  }
+  return {stalled.begin(), stalled.end()};
 }
 
 }  // namespace needlepoint::stream

@@ -51,26 +51,26 @@ class Questions {
   std::optional<uint32_t> Expected() const;
   // One of those has been asked, and has told this run nothing yet, so nothing has an upper bound.
   bool ExpectsFirstAnswers() const;
-  bool MostOweSince(Nanos time) const;  // In awake time.
-  bool LacksMostSwitches() const;
   bool HasHeardAny() const { return std::ranges::count(heard_, true) > 0; }
 
-  // The switches that have left it without an answer by their own fault, in ascending order.
-  std::vector<uint32_t> Unheard() const;
+  // The switches that have left it without an answer by their own fault, in ascending order. With
+  // `on_own_word`, all that are overdue here, whatever other nodes find.
+  std::vector<uint32_t> Unheard(bool on_own_word = false) const;
+  // Those that have cost it time by their own fault, though they may have answered since.
+  std::vector<uint32_t> Stalled() const;
 
  private:
   void Close(SwitchRequest& request);
 
   const Context& context_;
   const Links& links_;
-  std::vector<bool> heard_;  // By switch: it has answered a question.
+  std::vector<bool> heard_;                         // By switch: it has answered a question.
+  std::vector<std::pair<uint32_t, Nanos>> stalls_;  // That have held up answered questions.
   std::vector<std::shared_ptr<Round>> rounds_;
   mutable std::vector<SwitchRequest*> open_;  // With so many closed ones:
   mutable size_t closed_ = 0;
   std::vector<SwitchRequest*> given_up_;  // Of the open ones.
   size_t awaited_ = 0;
-  // Most witnesses owe nothing from before this, in awake time. It spares a walk in each step.
-  mutable Nanos most_owe_from_ = 0;
   const std::shared_ptr<Account> account_ = std::make_shared<Account>();
   mutable Outstanding outstanding_;  // Out of date if the account has changed.
   Nanos due_ = 0;  // In awake time. Until then, the round waits even for late switches.

@@ -93,12 +93,20 @@ void ReplayHost::Send(protocol::NodeId to, protocol::Message message) {
     const bool lapses = delay > 0 && answered > pull->expires;
     // A switch begins a window, and so may go down, `one_way` early: see ReplayClock.
     if (unreachable_(to.index, Now() + timing_.one_way, answered + 2 * timing_.one_way)) return;
+    if (lapses && pull->wants_excuse) Excuse(to, *pull);
     const SharedEvent arrival = Schedule(answered + timing_.one_way - Now(), "a switch");
     Launch({to, std::move(*pull), answered, arrival, lapses});
   } else if (const Nanos arrives = Now() + timing_.one_way;
              to.role != protocol::Role::kSwitch || !unreachable_(to.index, arrives, arrives)) {
     real_.Send(to, std::move(message));
   }
+}
+
+// The switch's process does not wait for its late seal, so this says what it would have.
+void ReplayHost::Excuse(protocol::NodeId from, const protocol::Pull& pull) {
+  const protocol::Report excuse{
+      .id = pull.id, .clock = pull.expires, .only_clock = true, .unsealed = true};
+  After(pull.expires + timing_.one_way - Now(), [=, this] { node_.Receive(from, excuse, 0); });
 }
 
 Nanos ReplayHost::DelayOf(uint32_t switch_index, Window window) const {

@@ -66,6 +66,7 @@ class ReplayHost : public runtime::Node, private runtime::Environment, private s
   void Allow(const SharedEvent& event, std::function<void()> run);
   void Transact(store::Txn txn, bool repeated, const SharedEvent& event,
                 std::function<void(absl::StatusOr<store::TxnResult>)> done);
+  void Excuse(protocol::NodeId from, const protocol::Pull& pull);
   Nanos DelayOf(uint32_t switch_index, Window window) const;
   void Launch(Flight flight);
   void Land(protocol::NodeId from, protocol::Report report, size_t bytes);

@@ -81,6 +81,8 @@ struct Round : std::enable_shared_from_this<Round> {
   std::vector<SwitchRequest> requests;  // By ascending switch. None is added or removed.
   bool may_cut = false;                 // See protocol::Turn.
   bool follows_up = false;              // It may then wait a little for others' rounds.
+  bool previews = false;                // No result waits for it.
+  Nanos opened = 0;                     // In awake time.
   std::shared_ptr<Account> account;
   // Runs once for each request that is answered, and must close it.
   std::function<void(SwitchRequest&)> on_answer;

@@ -33,12 +33,13 @@ constexpr int64_t kLateFraction = 3;  // Of the share; see Supply::for_surge.
 }  // namespace
 
 Runner::Runner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
-               Peers& peers, Committer& committer)
+               Peers& peers, Committer& committer, FaultLog& log)
     : context_(context),
       make_run_(Contained(std::move(make_run))),
       results_(results),
       puller_(puller),
       committer_(committer),
+      log_(log),
       standby_(context, results, peers),
       blank_results_(context, make_run_, results.plans(), puller.links()),
       partitions_(context, false),
@@ -62,10 +63,16 @@ void Runner::Begin(Window closed, bool able) {
   });
   looming_.clear();
   blanks_ = 0;
-  standby_.NoteOwnBacklog(closed);
+  standby_.NoteOwnState(closed, able);
   late_runs_ = std::distance(slots_.begin(), slots_.lower_bound({closed - kWindowsUntilLate + 1}));
-  for (const QueryState* state : results_.Watched()) BeginFor(*state, closed, able);
-  keeper_.Advance(closed);
+  for (const QueryState* state : results_.Watched()) BeginFor(*state, closed);
+  for (const Pending& misled : keeper_.Advance(closed)) {
+    for (const bool fallback : {true, false})
+      slots_.erase({misled.window, misled.query->name, fallback});
+    parts_.DropOwn(misled);
+    committer_.Withdraw(misled);
+    context_.wake();
+  }
 }
 
 // The switches that this node cannot hear may hold the window, but only a peer could ask them.
@@ -76,7 +83,7 @@ bool Runner::IsDropped(const Pending& pending) {
           standby_.HelpFor(pending) <= Standby::Help::kUnlikely);
 }
 
-void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
+void Runner::BeginFor(const QueryState& state, Window closed) {
   int backlog_runs = 0;
   const auto is_dropped = std::bind_front(&Runner::IsDropped, this);
   const auto may_be_held = [&](const Pending& one) { return standby_.MayBeHeld(state, one); };
@@ -95,7 +102,7 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
     }
     if (pending.rank > 0 && may_be_held(pending) &&
         (standby_.StandingOf(state, pending) == Standby::Standing::kNotYet ||
-         !standby_.PredecessorsYield(state, pending, able))) {
+         !standby_.PredecessorsYield(state, pending))) {
       const auto end = std::partition_point(next, state.open.end(), may_be_held);
       next = std::find_if(next, end, [&](const Pending& one) { return one.rank != pending.rank; });
       continue;
@@ -113,9 +120,10 @@ void Runner::BeginFor(const QueryState& state, Window closed, bool able) {
                                   : pending.window == closed || backlog_runs < kBacklogRunsPerQuery;
     const bool has_room = !committer_.Full() || &pending == &state.open.front();
     if (!has_turn || !has_room) continue;
-    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(state, pending, able)) {
+    if (standing == Standby::Standing::kDue || standby_.PredecessorsYield(state, pending)) {
       backlog_runs += dropped ? 0 : 1;
       late_runs_ += late && !dropped ? 1 : 0;
+      if (pending.rank > 0) log_.NoteTakeover(pending, standby_.CauseOfTakeover(pending));
       Inherit(state, pending);
       dropped ? CommitBlank(pending, closed) : Open(pending);
     } else if (pending.window == closed && standby_.Looms(pending)) {
@@ -246,6 +254,7 @@ void Runner::Commit(Finished finished) {
     finished.experience = {query.version, partitions_.Price(query), static_cast<uint8_t>(record),
                            priorities_.Of(query, false).worth > 1};
   }
+  finished.yields = finished.usage.throttled && standby_.IsContested(pending);
   parts_.notifier().NoteResult(finished);
   keeper_.Keep(finished);
   committer_.Add(std::move(finished));

@@ -9,6 +9,7 @@
 #include "stream/blank_results.h"
 #include "stream/committer.h"
 #include "stream/coordinator.h"
+#include "stream/fault_log.h"
 #include "stream/part_runner.h"
 #include "stream/priorities.h"
 
@@ -17,7 +18,7 @@ namespace needlepoint::stream {
 class Runner {
  public:
   Runner(const Context& context, RunFactory make_run, PendingResults& results, Puller& puller,
-         Peers& peers, Committer& committer);
+         Peers& peers, Committer& committer, FaultLog& log);
 
   // Begins the results that this node should make for windows up to `closed`.
   void Begin(Window closed, bool able);
@@ -49,7 +50,7 @@ class Runner {
   };
 
   bool IsDropped(const Pending& pending);
-  void BeginFor(const QueryState& state, Window closed, bool able);
+  void BeginFor(const QueryState& state, Window closed);
   Window FirstBegunAfter(const Pending& pending) const;
   void CommitBlank(const Pending& pending, Window closed);
   void Inherit(const QueryState& state, const Pending& pending);
@@ -64,6 +65,7 @@ class Runner {
   PendingResults& results_;
   Puller& puller_;
   Committer& committer_;
+  FaultLog& log_;
   Standby standby_;
   BlankResults blank_results_;
   Partitions partitions_;

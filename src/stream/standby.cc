@@ -20,7 +20,9 @@ bool Standby::MayBeHeld(const QueryState& state, const Pending& pending) const {
          context_.clock.Trace() - since < std::min(waited, kMaxOpenWindows * window);
 }
 
-void Standby::NoteOwnBacklog(Window closed) {
+void Standby::NoteOwnState(Window closed, bool able) {
+  able_ = able;
+  if (!able) last_unable_ = context_.clock.Trace();
   behind_ = std::ranges::any_of(results_.Watched(), [&](const QueryState* state) {
     return !state->open.empty() && state->open.front().rank == 0 &&
            state->open.front().window <= closed - kWindowsUntilLate;
@@ -53,10 +55,10 @@ Standby::Standing Standby::StandingOf(const QueryState& state, const Pending& pe
   return overdue || state.last_was_ours ? Standing::kIfOthersYield : Standing::kNotYet;
 }
 
-bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending, bool able) {
+bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending) {
   const bool needs_proof = behind_ || MayBeHeld(state, pending);
-  const bool outrank_unable =
-      able && context_.clock.Trace() - results_.LastStoreTrouble() > context_.timing.store_patience;
+  const bool outrank_unable = able_ && context_.clock.Trace() - results_.LastStoreTrouble() >
+                                           context_.timing.store_patience;
   bool yield = true;
   // All are pinged at once, so that two dead nodes take no longer than one.
   for (uint32_t rank = 0; rank < pending.rank; ++rank) {
@@ -69,6 +71,27 @@ bool Standby::PredecessorsYield(const QueryState& state, const Pending& pending,
                        (health != Health::kUnknown && outrank_unable && !peers_.MayOnlyQueue(node));
   }
   return yield;
+}
+
+std::string_view Standby::CauseOfTakeover(const Pending& pending) const {
+  switch (peers_.HealthOf(pending.succession.NodeAt(0))) {
+    case Health::kSilent:
+      return "does not answer";
+    case Health::kCutOff:
+      return "lacks switches";
+    case Health::kLacksStore:
+      return "lacks the store";
+    default:
+      return "has not committed in time";
+  }
+}
+
+bool Standby::IsContested(const Pending& pending) const {
+  bool contested =
+      pending.succession.size() > 1 && last_unable_ > context_.timing.Close(pending.window);
+  for (uint32_t rank = 0; rank < pending.rank; ++rank)
+    contested |= peers_.HealthOf(pending.succession.NodeAt(rank)) != Health::kSilent;
+  return contested;
 }
 
 bool Standby::Looms(const Pending& pending) const {

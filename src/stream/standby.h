@@ -15,15 +15,21 @@ class Standby {
 
   // Before the other calls of a step. A node that is behind with its own results takes others'
   // only after a long silence: they are probably behind too, and all would have twice the work.
-  void NoteOwnBacklog(Window closed);
+  // `able`: this node reaches the store and most switches.
+  void NoteOwnState(Window closed, bool able);
 
   // Whether this node is to run the pending.
   enum class Standing : uint8_t { kNotYet, kIfOthersYield, kDue };
   Standing StandingOf(const QueryState& state, const Pending& pending) const;
 
-  // Pings the nodes before this one, if it is time. `able`: this node reaches the store and most
-  // switches.
-  bool PredecessorsYield(const QueryState& state, const Pending& pending, bool able);
+  // Pings the nodes before this one, if it is time.
+  bool PredecessorsYield(const QueryState& state, const Pending& pending);
+
+  // What the owner does, for the log.
+  std::string_view CauseOfTakeover(const Pending& pending) const;
+
+  // Whether another node may be making the result too.
+  bool IsContested(const Pending& pending) const;
 
   // Whether another node may hold the result through an outage. If so, it may hold all before it.
   bool MayBeHeld(const QueryState& state, const Pending& pending) const;
@@ -49,6 +55,8 @@ class Standby {
   const PendingResults& results_;
   Peers& peers_;
   bool behind_ = false;
+  bool able_ = false;
+  Nanos last_unable_ = 0;  // In trace time.
 };
 
 }  // namespace needlepoint::stream

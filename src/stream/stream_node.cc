@@ -1,7 +1,5 @@
 #include "stream/stream_node.h"
 
-#include <spdlog/spdlog.h>
-
 #include "packet/timeline.h"
 #include "plan/witnesses.h"
 
@@ -39,9 +37,10 @@ StreamNode::StreamNode(runtime::Cluster cluster, uint32_t index, runtime::Enviro
       results_(context_, store),
       puller_(context_, time_),
       peers_(context_, puller_.links()),
-      committer_(context_, results_),
+      log_(context_, puller_.links(), results_),
+      committer_(context_, results_, log_),
       look_ahead_(context_, results_, puller_, committer_),
-      runner_(context_, std::move(make_run), results_, puller_, peers_, committer_) {}
+      runner_(context_, std::move(make_run), results_, puller_, peers_, committer_, log_) {}
 
 void StreamNode::Start() {
   time_.Start();
@@ -66,6 +65,7 @@ void StreamNode::HoldForEarlierProcess() {
 void StreamNode::Tick() {
   context_.environment.After(timing_.tick, [this] { Tick(); });
   if (clock_.Tick()) {
+    log_.NotePause();
     runner_.parts().MakeUpForPause();
     peers_.Reset();
     results_.Doubt();
@@ -124,6 +124,7 @@ void StreamNode::Tell(uint32_t node, protocol::PeerMessage message) {
 void StreamNode::ReceiveFromPeer(uint32_t peer, protocol::PeerMessage message) {
   if (const auto* ping = std::get_if<protocol::Ping>(&message)) {
     pings_[peer] = *ping;
+    peers_.NotePing(peer);
     AnswerPings();
   } else if (const auto* pong = std::get_if<protocol::Pong>(&message)) {
     peers_.Receive(peer, *pong);
@@ -139,11 +140,10 @@ void StreamNode::ReceiveFromPeer(uint32_t peer, protocol::PeerMessage message) {
 void StreamNode::AnswerPings() {
   if (pings_.empty() || !time_.NotAhead()) return;
   const bool reaches = puller_.links().ReachesSwitches();
-  for (auto& [peer, ping] : std::exchange(pings_, {})) {
-    std::erase_if(ping.unheard,
-                  [this](uint32_t index) { return puller_.links().Answers(index) != true; });
-    Tell(peer, protocol::Pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble(),
-                              std::move(ping.unheard)});
+  for (const auto& [peer, ping] : std::exchange(pings_, {})) {
+    protocol::Pong pong{ping.sent, context_.environment.Now(), reaches, reaches && IsAble()};
+    puller_.links().Testify(ping.unheard, pong);
+    Tell(peer, std::move(pong));
   }
 }
 
@@ -156,7 +156,6 @@ bool StreamNode::IsAble() const {
 void StreamNode::NoteReturn() {
   const bool isolated = !puller_.links().ReachesSwitches() && !results_.StoreWorks();
   if (!std::exchange(isolated_, isolated) || isolated) return;
-  spdlog::debug("node {} is no longer cut off", context_.index);
   peers_.Reset();
   runner_.ForgivePeers();
 }
@@ -182,15 +181,18 @@ void StreamNode::FollowMembers(Window closing) {
   const auto plan = results_.plans().LatestLoaded(closing);
   const RosterSource source(closing, plan.get());
   if (plan && std::exchange(roster_of_, source) != source) {
-    const Roster before =
-        std::exchange(roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
-                                plan::WitnessesIn(plan->members, plan->drains, closing)});
+    const bool was_cut_off = !puller_.links().ReachesSwitches();
+    const Roster before = std::exchange(
+        roster_, {plan->members.SwitchesIn(closing), plan->members.StreamsIn(closing),
+                  plan::WitnessesIn(plan->members, plan->drains, closing), plan->members.level});
     if (plan->members.share) budget_.SetLimit(*plan->members.share);
     peers_.SetOwnedQueries(
         std::ranges::count(plan->queries, context_.index, &plan::PlannedQuery::owner));
     // While a switch was out it may have been off, and no peer was asked whether it hears it.
+    // If it makes this node seem to reach most, that must not put the blame on the others.
     for (const uint32_t index : roster_.witnesses) {
-      if (!before.IsWitness(index)) puller_.links().ForgiveSilence(index);
+      if (before.IsWitness(index)) continue;
+      was_cut_off ? puller_.links().ForgiveSilence() : puller_.links().ForgiveSilence(index);
     }
   }
   const int64_t nodes = context_.nodes();
@@ -209,6 +211,7 @@ void StreamNode::Step() {
   results_.Advance(time_.NotAhead() ? closing : std::min(closing, results_.settled()));
   const Nanos began = context_.environment.Now();
   time_.NotAhead() ? digests_.Advance() : digests_.Forget();
+  log_.NoteReach();
   NoteReturn();
   FollowMembers(closing);  // The headroom then allows for all their credits.
   if (time_.NotAhead()) {

@@ -52,6 +52,7 @@ class StreamNode : public runtime::Node {
   PendingResults results_;
   Puller puller_;
   Peers peers_;
+  FaultLog log_;
   Committer committer_;
   LookAhead look_ahead_;
   Runner runner_;

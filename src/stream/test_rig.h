@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "protocol/level.h"
 #include "runtime/virtual_time.h"
 #include "store/keys.h"
 #include "store/memory_store.h"
@@ -181,6 +182,7 @@ class Rig : public testing::Test {
     Nanos clock_error = 0;  // With which it boots.
     int runs = 0;
     int offers = 0;  // Of parts, sent to it.
+    int pings = 0;   // That it has sent.
     std::vector<std::pair<Nanos, int64_t>> intake;
   };
   struct FakeSwitch {
@@ -245,6 +247,7 @@ class Rig : public testing::Test {
     cluster_.config.stream_nodes = nodes;
     cluster_.topology.switches.resize(switches);
     members_ = plan::FirstMembers(cluster_.topology, nodes);
+    members_.level = level_;
     PublishAll();
     switches_.resize(switches);
     hosts_.resize(nodes);
@@ -287,6 +290,7 @@ class Rig : public testing::Test {
       const auto* peer = std::get_if<protocol::PeerMessage>(&message);
       if (peer != nullptr && std::holds_alternative<protocol::Assign>(*peer))
         ++hosts_[to.index].offers;
+      if (peer != nullptr && std::holds_alternative<protocol::Ping>(*peer)) ++hosts_[from].pings;
       Post({protocol::Role::kStream, from}, to.index, message, 1);
     } else if (const auto* stepped = std::get_if<protocol::Stepped>(&message)) {
       conductor_->Receive(from, *stepped);
@@ -305,7 +309,14 @@ class Rig : public testing::Test {
       if (hosts_[from].lost_switches.contains(to.index)) return;
       if (!pull->turns.empty() && time_.Now() < fake.loses_asks_until) return;
       const Nanos wait = cluster_.unpaced ? 0 : Close(pull->window) + fake.seal_delay - time_.Now();
-      if (wait > pull->expires - pull->sent) return;
+      if (const Nanos life = pull->expires - pull->sent; wait > life) {
+        const protocol::Report excuse{.id = pull->id,
+                                      .clock = time_.Now() + life + fake.clock_error,
+                                      .only_clock = true,
+                                      .unsealed = true};
+        if (pull->wants_excuse) time_.After(life, [=, this] { Post(to, from, excuse, 1); });
+        return;
+      }
       fake.link_free = std::max(fake.link_free, time_.Now()) + fake.time_per_pull;
       const Nanos way = fake.link_free - time_.Now() + kOneWay;
       const Nanos lateness = way - (pull->expires - pull->sent);
@@ -398,6 +409,7 @@ class Rig : public testing::Test {
   std::map<std::pair<uint32_t, uint32_t>, protocol::KeyBookCopy> keys_;  // By switch and node.
   std::deque<Host> hosts_;
   plan::Members members_;
+  uint32_t level_ = protocol::BuildLevel();
   std::vector<plan::Plan> unpublished_;
   std::optional<ReplayClock> conductor_;
   int64_t reported_tuples_ = 0;  // To the conductor, like the next.

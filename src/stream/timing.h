@@ -34,6 +34,9 @@ struct Timing {
   }
   bool IsLate(Nanos since_close) const { return since_close >= promised; }
 
+  // After the close. A switch's first answer is due by then, which leaves time for one more round.
+  Nanos LatestSeal() const { return std::min(switch_wait, deadline - 2 * round_trip); }
+
   Nanos window;
 
   // After a window's close, in proportion to the window.

@@ -90,12 +90,27 @@ void Archive::Answer(protocol::NodeId from, protocol::Pull pull) {
   if (waiting_.size() == kMaxWaitingPulls || pull.expires < pull.sent) return;
   // This clock may be behind the sender's, so the wait is also timed apart from both.
   const uint64_t lifetime = static_cast<uint64_t>(pull.expires) - static_cast<uint64_t>(pull.sent);
-  environment_.After(std::min<uint64_t>(lifetime, kLongestWait),
-                     [this, arrival = arrivals_] { waiting_.erase(arrival); });
+  const uint64_t left = static_cast<uint64_t>(pull.expires) - environment_.Now();
+  environment_.After(std::min<uint64_t>({lifetime, left, kLongestWait}),
+                     [this, arrival = arrivals_] { Expire(arrival); });
   const emulator::Snapshot* snapshot = BeingRead(pull.window);
   waiting_.emplace(arrivals_, Waiting{from, std::move(pull), environment_.Now()});
   if (snapshot != nullptr) LineUp(arrivals_, RunsFor(*snapshot, waiting_.at(arrivals_).pull.asks));
   ++arrivals_;
+}
+
+// Silence would look like a cut. After a pause the credit has lapsed, and the excuse is stale.
+void Archive::Expire(uint64_t arrival) {
+  const auto expired = waiting_.extract(arrival);
+  if (!expired) return;
+  const protocol::Pull& pull = expired.mapped().pull;
+  const Nanos now = environment_.Now();
+  if (!pull.wants_excuse || now - kClockReportGap > pull.expires) return;
+  environment_.Send(expired.mapped().from, protocol::Report{.id = pull.id,
+                                                            .clock = now,
+                                                            .only_clock = true,
+                                                            .carried_time = carried_time_.Now(),
+                                                            .unsealed = true});
 }
 
 // A credit serves once.

@@ -107,6 +107,7 @@ class Archive {
   bool IsReady(Window window) const;
   bool IsRepeat(protocol::NodeId from, const protocol::Pull& pull);
   void AnswerUntimely(protocol::NodeId to, protocol::Pull pull);
+  void Expire(uint64_t arrival);
   void AnswerWaiting();
   const emulator::Snapshot* BeingRead(Window window) const;
   void LineUpWaiting();

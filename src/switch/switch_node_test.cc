@@ -425,6 +425,21 @@ TEST_F(RunningSwitchTest, NeverAnswersAPullThatExpiresWhileItWaits) {
   EXPECT_TRUE(sent_.empty());
 }
 
+TEST_F(RunningSwitchTest, SaysWhyAPullHasWaitedInVainIfItIsAskedTo) {
+  RunTo(1.5);
+  const Nanos expires = time_.Now() + kSecond;
+  Tell(protocol::Pull{.id = 1,
+                      .window = kFirst + 1,
+                      .sent = time_.Now(),
+                      .expires = expires,
+                      .wants_excuse = true});
+  RunTo(3);
+  ASSERT_EQ(sent_.size(), 1);
+  const auto& report = std::get<protocol::Report>(sent_[0]);
+  EXPECT_TRUE(report.only_clock && report.unsealed);
+  EXPECT_EQ(report.clock, expires);
+}
+
 TEST_F(RunningSwitchTest, PullsThatComeExpiredGetOneReportOfTheClock) {
   RunTo(1.5);
   const Nanos now = time_.Now();

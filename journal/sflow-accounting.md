@@ -53,7 +53,7 @@ On 300 healthy routers of the property test, against the reader of 0.8.0:
 
 A router that samples bundles or subinterfaces at ingress has half its lower bounds until its ports' counters have come twice, and for good if it sends none.
 While a long window is open the unit is held, so a denser rate narrows no bounds until then, and after a change of rate queries that mirror packets lack this router.
-BENCH
+In three alternate runs of `bench/sflow_rate.py` on a shared host, a second of CPU time took 1.64, 1.70 and 1.81 million samples, against 1.72, 1.84 and 1.84 million for 0.8.0. That is about 5% fewer.
 
 ## The test of real exporters
 

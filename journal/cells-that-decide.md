@@ -25,5 +25,9 @@ The cell then holds eight times that. If no value does, or the counter is ranked
 | `datacenter` | 86.7 | 83.7 | 64.2 |
 | `drift` | 84.0 | 74.8 | 69.5 |
 | `pulses` | 97.7 | 88.3 | 84.6 |
+| `hosting` | 97.7 | 96.4 | |
+| `exchange` | 99.5 | 99.0 | |
 
-The last column is from [the earlier entry](narrow-cells.md#new-seeds). These networks have far too few registers, and their plain thresholds share tables with `top` and with ratios. Kestrel was not run; it had gained little from narrow cells.
+The last column is from [the earlier entry](narrow-cells.md#new-seeds). The first three networks have far too few registers, and their plain thresholds share tables with `top` and with ratios. Kestrel was not run; it had gained little from narrow cells.
+
+More throttled results also mean more suspected alerts without a key. The results that would hold one open rose from 345 to 438 in `datacenter`, from 339 to 557 in `drift`, and from 48 to 211 in `pulses`.

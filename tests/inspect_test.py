@@ -14,6 +14,7 @@ from collections import Counter
 from ipaddress import ip_network
 from pathlib import Path
 
+from known_bug import known_bug
 from local_cluster import ClusterTestCase, eventually, needlepoint
 from tutorial import ROOT, TutorialTestCase
 
@@ -268,6 +269,29 @@ class BlockerTest(unittest.TestCase):
         blocker.take({**event, "prefixes": {"ip.dst": ["100.70.0.0/22"]}})
         victims = [str(victim) for victim in blocker.attacks["a"].victims]
         self.assertEqual(victims, ["100.70.0.0/24", "100.70.2.0/23"])
+
+    def test_known_bug_a_groups_small_victim_gets_a_rule_for_its_own_flood(self):
+        program = runpy.run_path(EXAMPLES / "block_with_gobgp.py")
+        floods = {"192.0.2.1/32": (53, 7_000), "203.0.113.9/32": (123, 500)}
+
+        def answer(*command):
+            if "inspect" not in command:
+                return json.dumps({"start": 0, "rows": [{"ip.dst": net} for net in floods]})
+            seen = [floods[net] for net in command if net in floods]
+            kinds = [
+                {"name": "UDP", "share": n / sum(dict(seen).values()), "flowspec": ["", "", port]}
+                for port, n in seen
+            ]
+            return json.dumps({"window": 0, "start": 0, "flowspec_family": "", "kinds": kinds})
+
+        program["inspect"].__globals__["output_of"] = answer
+        attack = program["Attack"]("q", "UDP", [ip_network(net) for net in floods])
+        for _ in floods:
+            program["inspect"](attack)
+        ports = {rule[2]: rule[3] for rule in attack.wanted_rules()}
+        self.assertEqual(ports["192.0.2.1/32"], 53)
+        with known_bug():
+            self.assertEqual(ports["203.0.113.9/32"], 123)
 
     def test_a_rule_that_gobgp_refuses_keeps_no_other_victim_waiting(self):
         blocker = runpy.run_path(EXAMPLES / "block_with_gobgp.py")["Blocker"]([], 1, "")

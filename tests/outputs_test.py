@@ -234,6 +234,10 @@ class PostgresTest(PostgresTestCase):
         self.assertEqual(self.select(f"SELECT {limit}"), [["0"]])
         self.alter(f"ALTER TABLE needlepoint_results ADD had text DEFAULT {limit}")
         eventually(lambda: self.select("SELECT FROM needlepoint_results WHERE had = '1min'"))
+        pause = "current_setting('idle_in_transaction_session_timeout')"
+        self.assertEqual(self.select(f"SELECT {pause}"), [["0"]])
+        self.alter(f"ALTER TABLE needlepoint_results ADD pause text DEFAULT {pause}")
+        eventually(lambda: self.select("SELECT FROM needlepoint_results WHERE pause = '10s'"))
         self.assert_has_every_value_once()
 
     def test_older_tables_get_the_columns_that_name_a_drain(self):

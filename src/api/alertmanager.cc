@@ -5,7 +5,6 @@
 
 #include "api/limits.h"
 #include "base/time_format.h"
-#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
@@ -87,7 +86,7 @@ std::string Alertmanager::Format(const std::string& event) {
                       alert.value("certainty", "") != "suspected" || (guise && guise->is_certain)};
   const std::optional<Guise> old = std::exchange(guise, present);
   const Json labels = AlertLabels(alert, present.query_labels, present.is_certain);
-  const Nanos now = net::WallNow();
+  const Nanos now = ReceiversTime();
   const Nanos start = std::min(ParseInstant(alert.value("since", "")).value_or(0), now);
   Json posted = {{"labels", old ? AlertLabels(alert, old->query_labels, old->is_certain) : labels},
                  {"annotations", AlertAnnotations(alert)},
@@ -133,6 +132,9 @@ void Alertmanager::Recall(const std::string& memory) {
     const std::vector<std::string> cells = absl::StrSplit(line, '\t');
     for (size_t i = 2; i < cells.size(); ++i) posted_[cells[i]] = {cells[1], cells[0] == "true"};
   }
+  // The last leader may have posted any of them just now.
+  const Nanos paged = ReceiversTime() + kTimeToPage;
+  for (const auto& [id, guise] : posted_) paging_[id] = paged;
 }
 
 void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
@@ -146,7 +148,7 @@ void Alertmanager::Send(const Lines& lines, std::function<void(Outcome)> done) {
 }
 
 void Alertmanager::Refresh(bool /*is_first*/, std::function<void(absl::Status)> done) {
-  std::erase_if(paging_, [now = net::WallNow()](const auto& one) { return one.second < now; });
+  std::erase_if(paging_, [now = ReceiversTime()](const auto& one) { return one.second < now; });
   reposts_.reset();
   delivery::ReadOpenAlerts(context_, [this, done](absl::StatusOr<delivery::OpenAlerts> open) {
     if (open.ok()) reposts_ = Reposts{*std::move(open)};

@@ -151,8 +151,14 @@ void Output::ReadPage() {
   if (at.Oldest() > saved_.Oldest() || at.EndsPassOf(saved_)) cursor_.Advance(saved_ = at, 0);
   subscription_->Next([this](absl::StatusOr<Subscription::Page> page) {
     if (!page.ok()) {
+      cannot_read_ = true;
       NoteTry(page.status(), net::SteadyNow());
       return Restart(control::kBeat);
+    }
+    // An empty page can come before the one that fails.
+    if (cannot_read_ && (!page->empty() || subscription_->position().Oldest() > saved_.Oldest())) {
+      cannot_read_ = false;
+      NoteTry(absl::OkStatus(), net::SteadyNow());
     }
     pending_.assign(std::make_move_iterator(page->begin()), std::make_move_iterator(page->end()));
     Pump();
@@ -181,9 +187,10 @@ void Output::EndRefresh(const absl::Status& failure) {
   next_refresh_ = net::SteadyNow() + (failure.ok() ? kRefreshGap : kFailedRefreshGap);
   reposted_last_ = false;
   cursor_.SetMemory(sink_->Memory());
-  // What failed under the last leader has yet to be tried.
-  if (!is_first_refresh_ || !failure.ok() || !problem().starts_with(Failing(*sink_)))
-    NoteTry(failure, refresh_began_);
+  // The log has yet to be tried again, and so has what failed under the last leader.
+  const bool failed_before =
+      cannot_read_ || (is_first_refresh_ && problem().starts_with(Failing(*sink_)));
+  if (!failure.ok() || !failed_before) NoteTry(failure, refresh_began_);
   ReadPage();
 }
 

@@ -1,4 +1,7 @@
 #include <absl/time/clock.h>
+
+#include <boost/asio/read_until.hpp>
+
 #include "api/alertmanager.h"
 #include "api/postgres_rows.h"
 #include "api/test_server.h"
@@ -163,6 +166,64 @@ TEST_F(ServerTest, AnAlertThatHasEndedWhenItIsPostedFiresLongEnoughToPage) {
   Commit({control::TestResult("q", first_, {{"192.0.2.7", 500}})});
   Commit({control::TestResult("q", first_ + 1, {})});
   EXPECT_GT(ends.get_future().get(), began + 5 * kSecond);
+  TearDown();
+}
+
+TEST_F(ServerTest, SoDoesOneThatTheLastLeaderHasPosted) {
+  std::promise<Nanos> ends;
+  const auto receiver = Receiver([&](const Call& call, const Respond& respond) {
+    ends.set_value(ParseInstant(Json::parse(call.body).at(0).value("endsAt", "")).value_or(0));
+    respond({});
+  });
+  Start();
+  const Json end = {{"event", "end"}, {"id", "a"}, {"labels", Json::object()}};
+  const Sink::Lines lines = {
+      {std::make_shared<delivery::Record>(delivery::Record{.lines = {end.dump()}})}};
+  const Nanos began = net::WallNow();
+  std::optional<Alertmanager> manager;
+  OnLoop([&] {
+    const auto url = ParseWebhookUrl(fmt::format("http://127.0.0.1:{}", receiver->port()));
+    manager.emplace(loop_.io(), planners_[0]->node.context(), url.value_or(WebhookUrl{}))
+        .Recall("true\t{}\ta\n");
+    manager->Send(lines, [](const auto&) {});
+  });
+  EXPECT_GT(ends.get_future().get(), began + 5 * kSecond);
+  TearDown();
+}
+
+TEST_F(ServerTest, AnAlertEndsByAlertmanagersClock) {
+  const Nanos theirs = net::WallNow() - 3'600 * kSecond;
+  const std::string date = absl::FormatTime("%a, %d %b %Y %H:%M:%S GMT",
+                                            absl::FromUnixNanos(theirs), absl::UTCTimeZone());
+  net::asio::ip::tcp::acceptor receiver(client_io_, {net::asio::ip::address_v4::loopback(), 0});
+  const auto take_post = [&] {
+    net::asio::ip::tcp::socket socket = receiver.accept();
+    std::string post;
+    net::asio::read_until(socket, net::asio::dynamic_buffer(post), ']');
+    const std::string answer = fmt::format(
+        "HTTP/1.1 200 OK\r\nDate: {}\r\nConnection: close\r\nContent-Length: 0\r\n\r\n", date);
+    net::asio::write(socket, net::asio::buffer(answer));
+    return Json::parse(post.substr(post.find('[')));
+  };
+  Start();
+  const Json end = {{"event", "end"}, {"window", first_}, {"id", "a"}};
+  const Sink::Lines lines = {
+      {std::make_shared<delivery::Record>(delivery::Record{.lines = {end.dump()}})}};
+  std::optional<Alertmanager> manager;
+  std::promise<void> sent;
+  const auto send = [&](const absl::Status&) {
+    manager->Send(lines, [&](const auto&) { sent.set_value(); });
+  };
+  const auto url =
+      ParseWebhookUrl(fmt::format("http://127.0.0.1:{}", receiver.local_endpoint().port()));
+  OnLoop([&] {
+    manager.emplace(loop_.io(), planners_[0]->node.context(), url.value_or(WebhookUrl{}))
+        .Refresh(true, [&](const absl::Status&) { manager->Repost(send); });
+  });
+  take_post();
+  EXPECT_LT(ParseInstant(take_post().at(0).value("endsAt", "")).value_or(kNever),
+            theirs + 600 * kSecond);
+  sent.get_future().wait();
   TearDown();
 }
 

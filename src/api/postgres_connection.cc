@@ -10,6 +10,8 @@ namespace needlepoint::api {
 namespace {
 
 constexpr Nanos kStatementPatience = 60 * kSecond;
+// A planner that stalls between two statements holds the locks that its successor needs.
+constexpr Nanos kLongestPauseInTransaction = 10 * kSecond;
 constexpr int kStopCheckMilliseconds = 50;
 constexpr std::string_view kInsufficientPrivilege = "42501";
 
@@ -49,8 +51,9 @@ bool PostgresConnection::Send(const char* sql, const std::vector<std::string>& p
   // It holds for one transaction, as a pooler may give the connection to another client after that.
   static const std::string kSettings = fmt::format(
       "SELECT set_config('statement_timeout', '{}', true), "
+      "set_config('idle_in_transaction_session_timeout', '{}', true), "
       "set_config('client_min_messages', 'error', true)",
-      kStatementPatience / kMillisecond);
+      kStatementPatience / kMillisecond, kLongestPauseInTransaction / kMillisecond);
   PGconn* connection = connection_.get();
   if (parameters.empty()) return PQsendQuery(connection, (kSettings + "; " + sql).c_str()) == 1;
   std::vector<const char*> values(parameters.size());

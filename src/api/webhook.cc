@@ -33,7 +33,18 @@ void Webhook::Send(const Lines& lines, std::function<void(Outcome)> done) {
 
 void Webhook::Post(std::string body, size_t events, net::HttpClient::Done done) {
   client_.Post(std::move(body), kPatience + kPatiencePerEvent * static_cast<Nanos>(events),
-               std::move(done));
+               [this, done = std::move(done)](absl::StatusOr<net::HttpResponse> response) {
+                 if (const auto date = response.ok() ? DateOf(*response) : std::nullopt)
+                   receivers_lead_ = *date - net::SteadyNow();
+                 done(std::move(response));
+               });
+}
+
+Nanos Webhook::ReceiversTime() const {
+  constexpr Nanos kErrorOfDate = 2 * kSecond;
+  const Nanos own = net::WallNow();
+  const Nanos theirs = receivers_lead_ ? net::SteadyNow() + *receivers_lead_ : own;
+  return std::abs(theirs - own) > kErrorOfDate ? theirs : own;
 }
 
 bool Webhook::Rejects(const absl::StatusOr<net::HttpResponse>& response) {

@@ -23,6 +23,8 @@ class Webhook : public Sink {
   virtual std::string Format(const std::string& event) { return event; }
 
   void Post(std::string body, size_t events, net::HttpClient::Done done);
+  // The time by the receiver's clock, if its answers have shown that to be far from this host's.
+  Nanos ReceiversTime() const;
   std::string Origin() const { return client_.Origin(); }
   // It then blames the body itself; sending that for ever would hold up all the later ones.
   static bool Rejects(const absl::StatusOr<net::HttpResponse>& response);
@@ -35,6 +37,7 @@ class Webhook : public Sink {
   const bool batched_;
   // Halved while the receiver rejects batches, to find the event at fault, or is too slow for them.
   size_t batch_events_;
+  std::optional<Nanos> receivers_lead_;  // Of its clock, over the steady one.
   int rejections_ = 0;  // Of the first event.
 };
 

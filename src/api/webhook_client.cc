@@ -86,6 +86,13 @@ net::HttpClient& WebhookClient::ClientFor(const WebhookUrl& to) {
       .first->second;
 }
 
+std::optional<Nanos> DateOf(const net::HttpResponse& response) {
+  const std::optional<absl::Time> date = ParseHttpDate(HeaderOf(response, "date"));
+  if (!date || *date < absl::UnixEpoch() || *date > absl::FromUnixNanos(kNever / 2))
+    return std::nullopt;
+  return absl::ToUnixNanos(*date);
+}
+
 Nanos RetryAfter(const net::HttpResponse& response, Nanos wall_now) {
   const std::string text = HeaderOf(response, "retry-after");
   absl::Duration wait;

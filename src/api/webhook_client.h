@@ -31,6 +31,9 @@ class WebhookClient {
   std::map<std::string, net::HttpClient> clients_;  // By origin: the URL's, and at most one more.
 };
 
+// By the server's clock, to the second.
+std::optional<Nanos> DateOf(const net::HttpResponse& response);
+
 // How long the answer's Retry-After asks to wait, up to ten minutes. 0 if it has none.
 Nanos RetryAfter(const net::HttpResponse& response, Nanos wall_now);
 

@@ -96,13 +96,25 @@ int64_t Prober::FollowerBound(uint32_t leader, int64_t least, uint32_t follower)
 std::optional<int64_t> Prober::QuietBound(uint32_t leaf, uint8_t measure,
                                           std::optional<uint8_t> lowest) {
   std::vector<Relation> leaves = UnknownLeaves(query_);
-  const size_t column = query_.leaves[leaf].key_count + measure;
-  if (!leaves[leaf].key || column >= leaves[leaf].columns.size()) return std::nullopt;
-
-  if (lowest) {
+  if (lowest && leaves[leaf].key) {
     leaves[leaf].rows[0].cells[query_.leaves[leaf].key_count + *lowest] =
         Bound::Of(int64_t{*lowest == 0 ? 1 : 0});
   }
+  return BoundIn(leaves, leaf, measure);
+}
+
+std::optional<int64_t> Prober::LoneBound(uint32_t leaf, uint8_t measure) {
+  std::vector<Relation> leaves = UnknownLeaves(query_);
+  leaves[leaf].rows[0].most = 1;
+  const std::optional<int64_t> bound = BoundIn(leaves, leaf, measure);
+  const int64_t ceiling = measure == 0 ? query_.ceilings.packets : query_.ceilings.sum;
+  return bound < ceiling / 2 ? bound : std::nullopt;
+}
+
+std::optional<int64_t> Prober::BoundIn(std::vector<Relation>& leaves, uint32_t leaf,
+                                       uint8_t measure) {
+  const size_t column = query_.leaves[leaf].key_count + measure;
+  if (!leaves[leaf].key || column >= leaves[leaf].columns.size()) return std::nullopt;
   Bound& cell = leaves[leaf].rows[0].cells[column];
   const int64_t floor = std::max<int64_t>(cell.low(), 0);
   return LastPassing(cell.high(), [&](int64_t bound) {

@@ -18,6 +18,9 @@ class Prober {
   std::optional<int64_t> QuietBound(uint32_t leaf, uint8_t measure,
                                     std::optional<uint8_t> lowest = std::nullopt);
 
+  // Like QuietBound, if the leaf had only one row. None also if no value would give it a row.
+  std::optional<int64_t> LoneBound(uint32_t leaf, uint8_t measure);
+
   // The largest count that a key can have in leaf `follower` and still certainly give a row, if it
   // has at least `least` in the leaf that leads; 0 if there is none. It only steers what is asked.
   int64_t FollowerBound(uint32_t leader, int64_t least, uint32_t follower);
@@ -25,6 +28,7 @@ class Prober {
   int64_t work() const { return work_; }
 
  private:
+  std::optional<int64_t> BoundIn(std::vector<Relation>& leaves, uint32_t leaf, uint8_t measure);
   void AddConstant(Relation constant);
   std::optional<Relation> Answer(std::vector<Relation> leaves,
                                  const std::vector<Relation>& constants);

@@ -370,7 +370,7 @@ Saving Alerter::SavingOf(const std::string& query, Window window, bool may_wait)
 
 // Nothing else reads or changes the query's alerts until its turn is over.
 Judging Alerter::LendAlerts(const AlertBacklog::Turn& turn) {
-  Judging judging{.recalls = turn.recalls, .level = Level(), .outages = OutagesOf(turn.query)};
+  Judging judging{.recalls = turn.recalls, .level = Level(), .doubts = DoubtsOf(turn.query)};
   if (const auto open = open_.find(turn.query); open != open_.end()) {
     auto by_key = std::exchange(open->second.by_key, {});
     judging.alerts = open->second;
@@ -433,7 +433,7 @@ Judging Alerter::JudgingOf(const SharedRecord& record) const {
           .results = {{record, CircumstancesOf(*record)}},
           .saving = SavingOf(record->query, record->window, false),
           .level = Level(),
-          .outages = OutagesOf(record->query)};
+          .doubts = DoubtsOf(record->query)};
 }
 
 void Alerter::JudgeOffLoop(const Delivery& delivery) {
@@ -476,7 +476,7 @@ bool Alerter::Apply(Batch& batch, const std::string& query, Effect& effect) {
   if (!Add(batch, query, effect.last, effect, query)) return false;
   batch.relabels |= effect.relabels;
   last_judged_[query] = effect.last;
-  if (effect.outages) KeepOutages(query, *std::move(effect.outages));
+  if (effect.doubts) KeepDoubts(query, *std::move(effect.doubts));
   if (open_.contains(query)) awaited_[query] = WindowAfter(query, effect.last);
   return true;
 }
@@ -678,7 +678,7 @@ void Alerter::Stop() {
   subscription_.reset();
   notices_.reset();
   last_judged_.clear();
-  outages_.clear();
+  doubts_.clear();
   pending_.clear();
   judged_.reset();
   pages_.clear();

@@ -79,8 +79,8 @@ class Alerter {
                      Batch& batch);
   bool FollowsGap(const Record& record) const;
   QueryAlerts AlertsOf(const std::string& query) const;
-  KnownOutages OutagesOf(const std::string& query) const;
-  void KeepOutages(const std::string& query, KnownOutages outages);
+  RecentDoubts DoubtsOf(const std::string& query) const;
+  void KeepDoubts(const std::string& query, RecentDoubts doubts);
   Judging JudgingOf(const SharedRecord& record) const;
   Circumstances CircumstancesOf(const Record& record) const;
   void JudgeOffLoop(const Delivery& delivery);
@@ -123,7 +123,7 @@ class Alerter {
   absl::Status unpacked_;             // Of the others.
   std::shared_ptr<NoticeReader> notices_;
   std::map<std::string, Window> last_judged_;    // Since Load, by query, unless that is settled.
-  std::map<std::string, KnownOutages> outages_;  // Likewise, as long as the query may run.
+  std::map<std::string, RecentDoubts> doubts_;  // Likewise, as long as the query may run.
   OpenAlerts open_;                              // A query's `by_key` is away during its turn.
   std::map<std::string, size_t> counts_;         // Of their alerts,
   size_t open_count_ = 0;                        // and in all.

@@ -27,19 +27,19 @@ bool MayPass(const ResultView& notice, const std::string& query, Window awaited,
 
 }  // namespace
 
-KnownOutages Alerter::OutagesOf(const std::string& query) const {
-  const auto known = outages_.find(query);
-  return known == outages_.end() ? KnownOutages() : known->second;
+RecentDoubts Alerter::DoubtsOf(const std::string& query) const {
+  const auto known = doubts_.find(query);
+  return known == doubts_.end() ? RecentDoubts() : known->second;
 }
 
 // Those of removed queries are dropped now and then.
-void Alerter::KeepOutages(const std::string& query, KnownOutages outages) {
-  const bool is_new = outages_.insert_or_assign(query, std::move(outages)).second;
+void Alerter::KeepDoubts(const std::string& query, RecentDoubts doubts) {
+  const bool is_new = doubts_.insert_or_assign(query, std::move(doubts)).second;
   const control::SharedSnapshot& latest = latest_.Cached();
-  if (!is_new || !latest || outages_.size() <= 2 * latest->catalog.queries.size()) return;
+  if (!is_new || !latest || doubts_.size() <= 2 * latest->catalog.queries.size()) return;
   std::set<std::string_view> running;
   for (const store::Catalog::Query& one : latest->catalog.queries) running.insert(one.name);
-  std::erase_if(outages_, [&](const auto& one) { return !running.contains(one.first); });
+  std::erase_if(doubts_, [&](const auto& one) { return !running.contains(one.first); });
 }
 
 void Alerter::TakeNotices(Batch& batch) {
@@ -73,7 +73,7 @@ bool Alerter::TakeNoticesOf(const std::string& query, Window window, NoticeReade
     if (!FitsOpenAlerts(*notice, effect.next) ||
         CircumstancesOf({.window = window, .query = query}).skipped > 0)
       return !passes;
-    if (effect.next.by_key.empty()) effect.next.outages = OutagesOf(query).Before(*notice);
+    if (effect.next.by_key.empty()) effect.next.outages = DoubtsOf(query).OutagesBefore(*notice);
     std::ranges::move(AlertEarly(context_.cluster.config, query, window, *notice, effect.next,
                                  &effect.long_labels, passes ? awaited : kNever),
                       std::back_inserter(effect.events));

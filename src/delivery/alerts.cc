@@ -62,7 +62,7 @@ struct Sighting {
   Json values;
   bool suspected = false;
   Json unseen;  // Only for the alert with no key, like the rest.
-  bool only_unseen = false;
+  bool only_unseen = false;  // And they were not in doubt before.
   SharedKeys shared;
   bool early = false;  // It is a notice's.
 };
@@ -224,6 +224,7 @@ class Step {
 
   std::vector<std::string> events;
   Window awaited = kNever;  // For a notice: see AlertEarly.
+  LastDoubts last_doubts;   // For a result.
 
  private:
   // For a result that may lack a key which its notice had, as when another node has made it.
@@ -397,13 +398,25 @@ class Step {
     return present;
   }
 
+  // Patterns for the keys that the last result left in doubt. A takeover's doubt is not among them,
+  // as it is usual for keys to need their pins anew after one.
+  Json InDoubtBefore() const {
+    Json patterns = last_doubts.refining;
+    const auto keyless = alerts_.by_key.find(kOverflowKey);
+    if (!last_doubts.lacked_room || keyless == alerts_.by_key.end()) return patterns;
+    const std::string& listed = keyless->second.listed.unseen;
+    for (const Json& pattern : Json::parse(listed.empty() ? "[{}]" : listed))
+      patterns.push_back(pattern);
+    return patterns;
+  }
+
   void AddUnseen(const ResultView& result, std::map<std::string, Sighting>& present) const {
-    Unseen unseen = FindUnseen(result, [&](const std::string& key) {
+    Unseen unseen = FindUnseen(result, InDoubtBefore(), [&](const std::string& key) {
       const auto open = alerts_.by_key.find(key);
       return present.contains(key) || (open != alerts_.by_key.end() && open->second.IsFiring());
     });
     if (unseen.entries == 0) return;
-    const Sighting alone{.suspected = true, .only_unseen = true};
+    const Sighting alone{.suspected = true, .only_unseen = !unseen.is_repeated};
     Sighting& keyless = present.emplace(kOverflowKey, alone).first->second;
     keyless.values["entries_in_doubt"] = unseen.entries;
     keyless.unseen = std::move(unseen.patterns);
@@ -726,6 +739,7 @@ std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& 
                                        const Circumstances& circumstances, LongLabels* long_labels,
                                        std::span<const SteadyRow> steady) {
   Step step(config, query, window, alerts, long_labels, steady);
+  step.last_doubts = circumstances.last_doubts;
   step.Begin();
   // Those ends have the labels that the alerts had, and so reach the same readers.
   if (const std::string_view reason = ReasonToEndAll(alerts, result, circumstances);

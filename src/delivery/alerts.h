@@ -10,7 +10,7 @@
 #include "config/config.h"
 #include "delivery/alert.h"
 #include "delivery/long_labels.h"
-#include "delivery/outages.h"
+#include "delivery/recent_doubts.h"
 
 namespace needlepoint::delivery {
 
@@ -47,6 +47,7 @@ struct Circumstances {
   std::set<std::string> token_labels;  // The names of those that tokens are limited to.
   // The latest window, up to this one, that was the first without a switch which this result lacks.
   Window last_removal = 0;
+  LastDoubts last_doubts;
 };
 
 // A row that changes only its alert's course: see steady_rows.h.
@@ -66,7 +67,7 @@ bool LineRaisesAlerts(std::string_view line);  // The same, without parsing the 
 
 // Takes the query's next result, and returns the events that it causes, as JSON lines. Their long
 // labels go to `long_labels`, if that is given. If the query has no alerts, the caller may set
-// `alerts.outages` from its KnownOutages first, here and for a notice.
+// `alerts.outages` from its RecentDoubts first, here and for a notice.
 std::vector<std::string> AdvanceAlerts(const Config& config, const std::string& query,
                                        Window window, const ResultView& result, QueryAlerts& alerts,
                                        const Circumstances& circumstances = {},

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "archive/segment.h"
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::delivery {
@@ -111,6 +112,7 @@ TEST_F(NoticeTest, MakesASuspectedAlertCertainAndASuspectInItsResultChangesNothi
   query::Result suspects = ResultOf(2, {}, true);
   suspects.suspects = ResultOf(2, {{victim_, 100}}).rows;
   suspects.suspects_over_threshold = true;
+  suspects.affected[0].keys["ip.dst"] = Value(*ParsePrefix(victim_));
   Commit(suspects);
   Notify(3, {{victim_, 100}});
   ++suspects.window;
@@ -244,6 +246,16 @@ TEST_F(NoticeTest, AnAlertThatItsResultStartsOutlastsASwitchThatFailedInThatWind
   CommitWithout(2, {"new"}, {{victim_, 100}});
   for (Window offset = 3; offset < 7; ++offset) CommitWithout(offset, {"new"});
   EXPECT_THAT(Story(), ElementsAre("start 2"));
+}
+
+// The history finds an event by its record's window.
+TEST_F(NoticeTest, KnownBugASuspicionIsFiledUnderTheWindowThatItNames) {
+  query::Result notice = ResultOf(2, {{victim_, 100}}, true);
+  notice.suspects = std::exchange(notice.rows, {});
+  notice.suspects_over_threshold = true;
+  Notify(notice);
+  ASSERT_THAT(Story(), ElementsAre("start 1 early suspected"));
+  KNOWN_BUG(EXPECT_EQ(Records()[0]->window, kFirst + 1));
 }
 
 TEST_F(NoticeTest, KeepsToTheLimitAndItsResultDisplacesNoneOfItsAlerts) {

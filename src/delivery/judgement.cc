@@ -50,10 +50,12 @@ void JudgeOne(const Config& config, const Judging::Result& one, Effect& effect) 
   }
   effect.relabels |=
       !effect.next.by_key.empty() && effect.next.labels != result->rest.Labels().dump();
-  if (effect.next.by_key.empty()) effect.next.outages = effect.outages->Before(result->rest);
-  effect.outages->Note(result->rest, record.window);
+  if (effect.next.by_key.empty()) effect.next.outages = effect.doubts->OutagesBefore(result->rest);
+  Circumstances circumstances = one.circumstances;
+  circumstances.last_doubts = effect.doubts->DoubtsBefore(result->rest);
+  effect.doubts->Note(result->rest, record.window);
   effect.events = AdvanceAlerts(config, record.query, record.window, result->rest, effect.next,
-                                one.circumstances, &effect.long_labels, result->steady);
+                                circumstances, &effect.long_labels, result->steady);
 }
 
 }  // namespace
@@ -64,7 +66,7 @@ void Effect::Pack(Window window, const std::string& name, uint32_t level) {
 }
 
 Effect Judge(const Config& config, Judging judging) {
-  Effect effect{.next = judging.alerts, .outages = std::move(judging.outages)};
+  Effect effect{.next = judging.alerts, .doubts = std::move(judging.doubts)};
   const std::string& query = judging.results.at(0).record->query;
   for (const Judging::Result& result : judging.results) {
     if (IsFull(effect)) break;

@@ -26,7 +26,7 @@ struct Judging {
   // They were judged before, and changed only courses, which were not stored.
   bool recalls = false;
   uint32_t level = 1;  // Of the protocol.
-  KnownOutages outages;
+  RecentDoubts doubts;
 };
 
 struct Effect {
@@ -43,7 +43,7 @@ struct Effect {
   Window last = 0;  // Of the last result that was judged.
   std::optional<Window> damaged;
   bool relabels = false;
-  std::optional<KnownOutages> outages;  // If results were judged.
+  std::optional<RecentDoubts> doubts;  // If results were judged.
 };
 
 // It may stop early, so that one transaction holds the effect. A damaged result has none.

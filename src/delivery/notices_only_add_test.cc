@@ -155,7 +155,7 @@ struct Leader {
   void Take(const Config& config, const Input& input) {
     const ResultView view = Parsed(input.result);
     alerts = nlohmann::json(alerts);
-    if (alerts.by_key.empty()) alerts.outages = outages.Before(view);
+    if (alerts.by_key.empty()) alerts.outages = outages.OutagesBefore(view);
     if (!input.is_notice) outages.Note(view, input.window);
     for (const std::string& line :
          input.is_notice
@@ -175,7 +175,7 @@ struct Leader {
   }
 
   QueryAlerts alerts;
-  KnownOutages outages;
+  RecentDoubts outages;
   std::vector<Json> events;
 };
 

@@ -55,13 +55,4 @@ bool Outages::BeganIn(Window first, Window last) const {
   return std::ranges::any_of(missing_since, began) || std::ranges::any_of(silent_since, began);
 }
 
-void KnownOutages::Note(const ResultView& result, Window window) {
-  if (std::exchange(version_, result.Version()) != result.Version()) outages_ = {};
-  outages_.Note(result, window);
-}
-
-Outages KnownOutages::Before(const ResultView& next) const {
-  return version_ == next.Version() ? outages_ : Outages();
-}
-
 }  // namespace needlepoint::delivery

@@ -31,16 +31,4 @@ struct Outages {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Outages, missing_since, silent_since,
                                                 losses_are_counted, dated_from)
 
-// Those that a query's next alert begins beside. They are not stored, as a switch that fails would
-// then cost a write for every query, so a new leader lacks them until it has judged a result.
-class KnownOutages {
- public:
-  void Note(const ResultView& result, Window window);
-  Outages Before(const ResultView& next) const;  // That is a result or a notice.
-
- private:
-  Outages outages_;
-  std::optional<int64_t> version_;  // Another may follow a time in which the query did not run.
-};
-
 }  // namespace needlepoint::delivery

@@ -51,24 +51,54 @@ std::optional<Json> ListIn(const Detail& detail, const std::vector<const Json*>&
   return std::make_optional(std::move(list));
 }
 
-}  // namespace
+enum class DoubtKind : uint8_t { kExcused, kRefining, kLasting };
 
-Unseen FindUnseen(const ResultView& result,
-                  const std::function<bool(const std::string&)>& has_alert) {
-  // With none of these, it may have heard from no switch at all.
+// With a switch missing, every entry has that reason, and the suspects tell of any other.
+DoubtKind KindOf(const ResultView& result, const Json& entry) {
+  const Json reason = entry.value("reason", Json());
+  if (reason == "refining") return DoubtKind::kRefining;
+  if (result.SuspectsAreComplete() && (reason == "switch_missing" || reason == "sampled"))
+    return DoubtKind::kExcused;
   const bool has_found =
       !result.rows().empty() || !result.Suspects().empty() || result.SuspectsAreCutShort();
-  std::vector<const Json*> patterns;
+  if (reason != "switch_missing" || has_found) return DoubtKind::kLasting;
+  return result.json().contains("suspects") ? DoubtKind::kRefining : DoubtKind::kExcused;
+}
+
+bool MeetsAny(const Json& patterns, const Json& other) {
+  return std::ranges::any_of(
+      patterns, [&](const Json& one) { return AllHold(one, other) || AllHold(other, one); });
+}
+
+}  // namespace
+
+LastDoubts DoubtsOf(const ResultView& result) {
+  LastDoubts doubts;
+  std::vector<const Json*> refining;
   for (const Json& entry : result.json()["affected"]) {
+    if (KindOf(result, entry) == DoubtKind::kRefining) refining.push_back(&entry["keys"]);
     const Json reason = entry.value("reason", Json());
-    if (reason == "refining" || (reason == "switch_missing" && !has_found)) continue;
-    if (result.SuspectsAreComplete() && (reason == "switch_missing" || reason == "sampled"))
-      continue;
-    const bool is_one_key = entry["keys"].size() == result.json()["keys"].size();
-    if (!is_one_key || !has_alert(result.KeyOf(entry["keys"]).dump()))
-      patterns.push_back(&entry["keys"]);
+    doubts.lacked_room |= reason == "throttled" || reason == "overflow" || reason == "coarse";
   }
-  return {patterns.size(), ShortCover(patterns)};
+  doubts.refining = ShortCover(refining);
+  return doubts;
+}
+
+Unseen FindUnseen(const ResultView& result, const Json& before,
+                  const std::function<bool(const std::string&)>& has_alert) {
+  std::vector<const Json*> patterns;
+  bool is_repeated = false;
+  for (const Json& entry : result.json()["affected"]) {
+    const DoubtKind kind = KindOf(result, entry);
+    const Json& keys = entry["keys"];
+    if (kind == DoubtKind::kExcused || (kind == DoubtKind::kRefining && !MeetsAny(before, keys)))
+      continue;
+    if (keys.size() == result.json()["keys"].size() && has_alert(result.KeyOf(keys).dump()))
+      continue;
+    patterns.push_back(&keys);
+    is_repeated = is_repeated || MeetsAny(before, keys);
+  }
+  return {patterns.size(), ShortCover(patterns), is_repeated};
 }
 
 bool NamesOnlySome(const ResultView& result) {

@@ -24,7 +24,8 @@ class UnseenTest : public testing::Test {
     result.suspects_cut_short = suspects_cut_short_;
     const ResultView view = ResultView::Parse(query::FormatResult(result)).value();
     std::vector<std::string> events;
-    for (const std::string& line : AdvanceAlerts(config_, "q", window_, view, alerts_)) {
+    const Circumstances past{.last_doubts = std::exchange(last_doubts_, DoubtsOf(view))};
+    for (const std::string& line : AdvanceAlerts(config_, "q", window_, view, alerts_, past)) {
       const Json event = Json::parse(line);
       if (!event["key"].is_null()) continue;
       EXPECT_EQ(event["certainty"], "suspected");
@@ -36,6 +37,7 @@ class UnseenTest : public testing::Test {
 
   Config config_;
   QueryAlerts alerts_;
+  LastDoubts last_doubts_;
   Window window_ = 0;
   std::map<std::string, int64_t> rows_;
   decltype(query::Result::labels) labels_;
@@ -64,9 +66,27 @@ TEST_F(UnseenTest, NorDoRowsOrKeysThatWillBePinnedOrMissingSwitches) {
   for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), IsEmpty());
   rows_ = {{"10.0.0.7", 5}};
   for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"10.0.0.7"}), IsEmpty());
-  for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"10.0.0.8"}, Reason::kRefining), IsEmpty());
+  Doubt({});
+  for (const char* key : {"10.0.0.8", "10.0.0.9", "10.0.0.8"})
+    EXPECT_THAT(Doubt({key}, Reason::kRefining), IsEmpty());
   suspects_complete_ = true;
   for (int i = 0; i < 3; ++i) EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kSwitchMissing), IsEmpty());
+}
+
+TEST_F(UnseenTest, AKeyThatNoPinSettlesRaisesOne) {
+  for (const auto& [first, second] : {std::pair(Reason::kRefining, Reason::kRefining),
+                                      {Reason::kRefining, Reason::kOverflow},
+                                      {Reason::kOverflow, Reason::kRefining}}) {
+    alerts_ = {};
+    last_doubts_ = {};
+    EXPECT_THAT(Doubt({"10.0.0.8"}, first), IsEmpty());
+    EXPECT_THAT(Doubt({"10.0.0.8"}, second), ElementsAre("start 10.0.0.8"));
+  }
+}
+
+TEST_F(UnseenTest, NoneDoesThatNeedsItsPinAgainAfterATakeover) {
+  EXPECT_THAT(Doubt({"0.0.0.0/0"}, Reason::kDeadline), IsEmpty());
+  EXPECT_THAT(Doubt({"10.0.0.8"}, Reason::kRefining), IsEmpty());
 }
 
 TEST_F(UnseenTest, AMissingSwitchDoesNotHideThatTheOthersAreInDoubt) {

@@ -9,6 +9,7 @@
 #include "packet/make_packet.h"
 #include "packet/packet_marks.h"
 #include "query/compile.h"
+#include "query/test_queries.h"
 #include "sim/alert_checker.h"
 #include "sim/clients.h"
 #include "sim/staff.h"
@@ -247,6 +248,41 @@ TEST_F(AlertsBeforeTheClose, StartAsSoonAsTheSwitchesTogetherProveThem) {
               StartOf(kFirstWindow + 3) + 1'300 * kMillisecond);
   }
   EXPECT_EQ(Story("sources").at(0), "3 start 10.0.0.1");
+}
+
+TEST_F(AlertsBeforeTheClose, StartForATotalByCustomer) {
+  workload_.first_queries.clear();
+  for (const auto& [name, steps] :
+       {std::pair("counts", "reduce n = count() by customer | filter n > 500"),
+        {"sums", "reduce n = sum(net.len) by customer, net.proto | filter n > 20_000"},
+        {"limits", "reduce n = count() by customer, most | filter n > most"}}) {
+    workload_.first_queries.push_back(query::CompileWithTable(
+        fmt::format("packets | lookup t on net.dst | {}", steps),
+        "prefix,customer,most\n10.0.0.0/30,acme,500\n10.0.0.8/30,apex,400\n", name));
+  }
+  Run(false);
+  EXPECT_THAT(violations_, IsEmpty());
+  std::set<std::string> early;
+  for (const History::Event& stored : history().events) {
+    const json event = json::parse(stored.line);
+    EXPECT_EQ(event["key"]["customer"], "acme");
+    if (stored.time < CloseOf(kFirstWindow + 3) && event["certainty"] == "certain")
+      early.insert(event["query"]);
+  }
+  EXPECT_THAT(early, ElementsAre("counts", "limits", "sums"));
+}
+
+// The sum is 26,800 at first, and 2,800 at the close.
+TEST_F(AlertsBeforeTheClose, AreNotSuspectedOfASumThatCanFall) {
+  workload_.first_queries = query::CompileText(
+      "query falls { packets | reduce n = sum(net.len - 100) by ip.dst | filter n > 10_000 }");
+  workload_.packets.clear();
+  const Flow flow{Prefix::V4(1), Prefix::V4(0x0a000001), 40'000, 80};
+  const Nanos start = StartOf(kFirstWindow + 3);
+  workload_.packets.insert(workload_.packets.end(), 20, {0, start, MakeTcp(flow, 0x10, 1'400)});
+  workload_.packets.insert(workload_.packets.end(), 400, {0, start + 2 * kSecond, MakeTcp(flow, 2)});
+  Run(false);
+  EXPECT_THAT(history().events, IsEmpty());
 }
 
 TEST_F(AlertsBeforeTheClose, DoNotWaitForTheLastWindowsResult) {

@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "bounds/operators.h"
+#include "bounds/prober.h"
+#include "bounds/totals.h"
 #include "program/key.h"
 
 namespace needlepoint::stream {
 namespace {
 
 constexpr size_t kMostOpenKeys = 4'096;
+constexpr int64_t kMostProbingWork = 1'000'000;  // In each window.
 
 // One key's digests say nothing of these steps' rows.
 bool ReadsMoreThanAKey(const query::Step& step) {
@@ -24,6 +27,37 @@ const program::Table* PlainTableOf(const bounds::Leaf& leaf, const program::Prog
   return is_plain ? &program.tables[view->table] : nullptr;
 }
 
+// A query that adds up several keys, as of a customer, has no threshold for any one of them. But one
+// key alone can pass that of the total.
+std::optional<bounds::Threshold> LoneThreshold(const bounds::SplitQuery& query,
+                                               const program::Table& table) {
+  bounds::Prober prober(query, kMostProbingWork);
+  for (size_t m = 0; m < std::min<size_t>(table.measures.size(), UINT8_MAX); ++m) {
+    const auto measure = static_cast<uint8_t>(m);
+    if (!program::Adds(table.measures[m])) continue;
+    if (const auto bound = prober.LoneBound(0, measure)) return bounds::Threshold{measure, *bound};
+  }
+  return std::nullopt;
+}
+
+// A sum whose terms can be negative is split into counters with factors.
+bool HasNegativeFactor(const query::Expr& expr) {
+  const auto is_negative = [](const query::Expr& arg) {
+    return arg.op == query::Op::kLiteral && arg.literals[0] < Value(int64_t{0});
+  };
+  if (expr.op == query::Op::kMultiply) return std::ranges::any_of(expr.args, is_negative);
+  return expr.op == query::Op::kAdd && std::ranges::any_of(expr.args, HasNegativeFactor);
+}
+
+bool HasSumThatCanFall(const bounds::SplitQuery& query, uint32_t leaf) {
+  return std::ranges::any_of(query.steps, [&](const query::Step& step) {
+    if (step.kind != query::StepKind::kMap) return false;
+    const query::Step& input = query.steps[step.inputs[0]];
+    return input.kind == query::StepKind::kLeaf && input.limit == leaf &&
+           std::ranges::any_of(query::ColumnsComputed(step), HasNegativeFactor, &query::Item::expr);
+  });
+}
+
 }  // namespace
 
 OpenCounts::OpenCounts(bounds::SplitQuery query, std::vector<const program::Table*> tables,
@@ -35,18 +69,24 @@ std::vector<OpenCounts> OpenCounts::Of(const bounds::SplitQuery& query,
   std::vector<OpenCounts> all;
   for (uint32_t band = 0; band < query.bands.size(); ++band)
     std::ranges::move(Of(bounds::BandOf(query, band), program), std::back_inserter(all));
-  const bounds::Leaf* lead = bounds::LeafWithThreshold(query);
-  if (!query.bands.empty() || lead == nullptr || lead->threshold->value < 0 ||
-      query.period.IsLong() || std::ranges::any_of(query.steps, ReadsMoreThanAKey))
+  if (!query.bands.empty() || query.period.IsLong() ||
+      std::ranges::any_of(query.steps, ReadsMoreThanAKey))
     return all;
   std::vector<const program::Table*> tables;
   for (const bounds::Leaf& leaf : query.leaves) {
     const program::Table* table = tables.emplace_back(PlainTableOf(leaf, program));
     if (table == nullptr || table->keys != tables[0]->keys) return all;
   }
-  const auto index = static_cast<uint32_t>(lead - query.leaves.data());
-  if (program::Adds(tables[index]->measures[lead->threshold->measure]))
-    all.push_back({query, std::move(tables), index});
+  const bounds::Leaf* lead = bounds::LeafWithThreshold(query);
+  const auto index = static_cast<uint32_t>(lead != nullptr ? lead - query.leaves.data() : 0);
+  std::optional<bounds::Threshold> threshold = lead != nullptr ? lead->threshold : std::nullopt;
+  if (lead == nullptr && tables.size() == 1) threshold = LoneThreshold(query, *tables[0]);
+  if (!threshold || threshold->value < 0 ||
+      !program::Adds(tables[index]->measures[threshold->measure]))
+    return all;
+  all.push_back({query, std::move(tables), index});
+  all.back().query_.leaves[index].threshold = threshold;
+  all.back().may_suspect_ = lead != nullptr && !HasSumThatCanFall(query, index);
   return all;
 }
 
@@ -112,6 +152,7 @@ bounds::Relation OpenCounts::Proved(const program::Key& key, const Topology& top
   std::vector<bounds::Relation> leaves = bounds::UnknownLeaves(query_);
   std::optional<bounds::Row> row = RowOf(lead_, key, topology, counted, /*is_all=*/false);
   if (!row) return {};
+  bounds::LimitTotals(query_, leaves);
   if (key.empty()) leaves[lead_].rows.clear();
   leaves[lead_].rows.push_back(*std::move(row));
   return bounds::Evaluate(query_.steps, std::move(leaves));
@@ -122,7 +163,7 @@ bounds::Relation OpenCounts::Likely(const program::Key& key, const Topology& top
   const auto lacks_a_leaf = [](const auto& one) {
     return std::ranges::any_of(one.second.joined, &program::Counts::empty);
   };
-  if (std::ranges::any_of(by_key_.at(key).by_switch, lacks_a_leaf)) return {};
+  if (!may_suspect_ || std::ranges::any_of(by_key_.at(key).by_switch, lacks_a_leaf)) return {};
   std::vector<bounds::Relation> leaves = bounds::UnknownLeaves(query_);
   for (uint32_t leaf = 0; leaf < leaves.size(); ++leaf) {
     leaves[leaf].rows.clear();

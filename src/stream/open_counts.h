@@ -32,7 +32,8 @@ class OpenCounts {
   // The rows of the query's last step, whatever else the window has or will have.
   bounds::Relation Proved(const program::Key& key, const Topology& topology, Counted counted) const;
 
-  // Those that it would have if the key's digests were all its packets.
+  // Those that it would have if the key's digests were all its packets. None if other keys add to
+  // its rows, or if its sum can fall again.
   bounds::Relation Likely(const program::Key& key, const Topology& topology, Counted counted) const;
 
  private:
@@ -52,6 +53,7 @@ class OpenCounts {
   bounds::SplitQuery query_;
   std::vector<const program::Table*> tables_;  // By leaf.
   uint32_t lead_;
+  bool may_suspect_ = false;
   absl::flat_hash_map<program::Key, Reported> by_key_;
 };
 

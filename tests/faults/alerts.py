@@ -38,6 +38,9 @@ class _Rows:
         self.suspects_complete = result.get("suspects_complete", False)
         self.cut_short = result.get("suspects_cut_short", False)
         throttled = any(entry["reason"] == "throttled" for entry in self._affected)
+        self.refines = any(entry["reason"] == "refining" for entry in self._affected) or (
+            "suspects" in result and not self.suspects_complete
+        )
         self.names_only_some = not self.suspects_complete and bool(
             self.suspects or self.cut_short or throttled
         )
@@ -409,7 +412,7 @@ def _lacks_cause(event, rows):
     if window not in rows or is_early_suspicion(event):
         return None
     if key is None:
-        is_needless = event["event"] != "end" and "unseen" in event and not rows[window].unseen(())
+        is_needless = event["event"] != "end" and "unseen" in event and not _has_unseen(window, rows)
         return "calls keys unseen, though none is" if is_needless else None
     if event["event"] != "end" and key not in rows[window].rows_for(event):
         return "has no row"
@@ -428,6 +431,12 @@ def _lacks_cause(event, rows):
         if any(_keeps_alive(event, w, rows, event["since_window"]) for w in held):
             return "comes while the key is suspected"
     return None
+
+
+def _has_unseen(window, rows):
+    """Keys that are about to be pinned count only if some were in doubt before."""
+    was_in_doubt = window - 1 not in rows or rows[window - 1].refines or rows[window - 1].unseen(())
+    return rows[window].unseen(()) or (rows[window].refines and was_in_doubt)
 
 
 def _has_range(keys):

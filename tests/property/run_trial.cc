@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "allocate/planner.h"
+#include "bounds/threshold.h"
 #include "fetch/testing/local_run.h"
 #include "program/key.h"
 #include "program/limits.h"
 #include "program/match.h"
+#include "property/alerted.h"
 #include "property/late_runs.h"
 #include "property/shared_runs.h"
 #include "property/suspects.h"
@@ -161,7 +163,12 @@ class Runner {
   absl::Status ChoosePlan(Window window) {
     const auto late = queries_.end() - static_cast<ptrdiff_t>(trial_.late_queries);
     if (window == trial_.windows.first) {
-      return Adopt(planner_->Start({queries_.begin(), late}, window, Mix(trial_.seed)), window);
+      const std::vector<query::Query> first(queries_.begin(), late);
+      if (!trial_.judges_alerts || trial_.squeezed)
+        return Adopt(planner_->Start(first, window, Mix(trial_.seed)), window);
+      plan::Members members = plan::FirstMembers(trial_.topology, trial_.config.stream_nodes);
+      members.level = program::kNarrowCellsLevel;
+      return Adopt(planner_->StartWith(members, first, window, Mix(trial_.seed)), window);
     }
     if (window == trial_.windows.first + 1 && late != queries_.end()) {
       std::vector<allocate::Change> changes;
@@ -366,6 +373,8 @@ class Runner {
       verdict = Broken("it is exact, though it read a sampled switch");
     if (verdict.ok() && planned.split.every == 0 && trial_.one_in.empty())
       verdict = JudgeSuspects(planned, outcome.result);
+    if (verdict.ok() && trial_.judges_alerts && !planned.split.period.IsLong())
+      verdict = JudgeAlerts(planned, outcome.result);
     if (verdict.ok()) return verdict;
     return Broken(
         "{} in window {}: {}\nresult: {}\ntruth: {}\n{}", planned.name, window,
@@ -412,11 +421,38 @@ class Runner {
     return absl::OkStatus();
   }
 
-  absl::Status JudgeSuspects(const AllocatedQuery& planned, const query::Result& result) {
+  std::set<int> LagsOf(const AllocatedQuery& planned, Window window) const {
     std::set<int> lags;
     for (const bounds::Leaf& leaf : planned.split.leaves) {
-      if (result.window - leaf.lag >= trial_.windows.first) lags.insert(leaf.lag);
+      if (window - leaf.lag >= trial_.windows.first) lags.insert(leaf.lag);
     }
+    return lags;
+  }
+
+  absl::Status JudgeAlerts(const AllocatedQuery& planned, const query::Result& result) {
+    const program::Program& program = plans_[result.window]->program;
+    const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
+    query::Result rows = truths_.at({planned.name, result.window});
+    // While a switch is missing, only a key that has passed a threshold is owed an alert.
+    if (!result.affected.empty() && !result.affected[0].switches.empty()) {
+      rows = AnswerOnReported(trial_, query, LagsOf(planned, result.window), result.window);
+      rows.rows = bounds::RowsWithThreshold(planned.split, program, std::move(rows.rows));
+    }
+    AlertJudge& judge = alerts_[planned.name];
+    const int64_t judged = judge.keys_judged();
+    if (const auto fault = judge.Take(trial_, result, rows)) return Broken("{}", *fault);
+    tally_[result.IsExact() ? "alerts owed" : "alerts owed in doubt"] +=
+        judge.keys_judged() - judged;
+    const auto is_narrow = [](const program::Table& table) {
+      return table.narrow_cells.has_value();
+    };
+    if (trial_.flood && trial_.flood->window == result.window)
+      tally_["floods on narrow cells"] += std::ranges::any_of(program.tables, is_narrow);
+    return absl::OkStatus();
+  }
+
+  absl::Status JudgeSuspects(const AllocatedQuery& planned, const query::Result& result) {
+    const std::set<int> lags = LagsOf(planned, result.window);
     const query::Query& query = *std::ranges::find(queries_, planned.name, &query::Query::name);
     if (const auto fault = FindFaultInSuspects(trial_, query, lags, result))
       return Broken("{}", *fault);
@@ -437,6 +473,7 @@ class Runner {
   std::map<std::pair<uint32_t, Window>, std::unique_ptr<emulator::Snapshot>> snapshots_;
   std::map<std::pair<uint32_t, Window>, uint64_t> dropped_;
   std::map<std::string, fetch::KeptRows> kept_;
+  std::map<std::string, AlertJudge> alerts_;
   std::map<Window, std::vector<program::Focus>> focus_;
   std::map<std::string, std::shared_ptr<const fetch::Hints>> hints_;
 };

@@ -111,6 +111,12 @@ TEST(Results, SuspectTheRowsOfTheSwitchesThatReported) {
   RunSeeds(OutageTrial, 300, {"suspected", "suspected anew", "parts", "overheard"});
 }
 
+TEST(Alerts, TellOfEachKeyThatStaysARowAndOfEachFlood) {
+  RunSeeds(AlertingTrial, 320,
+           {"alerts owed", "alerts owed in doubt", "floods on narrow cells", "switch_missing",
+            "throttled"});
+}
+
 TEST(Results, HoldTheTruthWhenSwitchesCountTheirDrops) {
   RunSeeds(DroppingTrial, 180, {"exact, with rows", "switch_missing", "parts", "overheard"});
 }

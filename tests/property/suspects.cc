@@ -126,6 +126,14 @@ std::vector<query::Row> EstimatedRows(const Trial& trial, const query::Query& qu
 
 }  // namespace
 
+query::Result AnswerOnReported(const Trial& trial, const query::Query& query,
+                               const std::set<int>& lags, Window window) {
+  // With no window later than the lost one, Known leaves out only what no switch reported.
+  const bool recalls = query::UsesEarlier(query.steps);
+  return TruthOn(recalls ? Known(trial, trial.windows.first) : Reported(trial, lags, window), trial,
+                 query, window);
+}
+
 std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::Query& query,
                                                const std::set<int>& lags,
                                                const query::Result& result) {

@@ -15,4 +15,8 @@ std::optional<std::string> FindFaultInSuspects(const Trial& trial, const query::
                                                const std::set<int>& lags,
                                                const query::Result& result);
 
+// The true answer, were the switches that reported the whole network.
+query::Result AnswerOnReported(const Trial& trial, const query::Query& query,
+                               const std::set<int>& lags, Window window);
+
 }  // namespace needlepoint::property

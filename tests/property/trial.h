@@ -60,6 +60,13 @@ struct Trial {
   std::map<std::string, std::optional<std::string>> thresholds;
   bool must_suspect = false;  // Every row that such a query has on the switches that reported.
   Window unkept = kNever;     // Its rows for `earlier` are lost.
+
+  struct Flood {
+    Window window = 0;
+    Prefix victim;
+  };
+  bool judges_alerts = false;
+  std::optional<Flood> flood;  // It saturates any narrow cell.
 };
 
 // Limits, budgets and switches are ample and sound, so nothing may be refused or degraded.
@@ -125,6 +132,10 @@ Trial RoutedTrial(uint64_t seed);
 
 // One of the other kinds, on so many switches. A few dozen have packets.
 Trial WideTrial(uint64_t seed, uint32_t switches);
+
+// One of the other kinds, or a flood of one window on a planner's narrow cells. Its alerts are
+// judged.
+Trial AlertingTrial(uint64_t seed);
 
 // Cuts more regions out of the tables that can have several, inside the routes of others.
 void Subdivide(program::Program& program, Dice& dice);

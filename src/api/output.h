@@ -54,7 +54,7 @@ class Output {
   std::string refusal_;       // The latest, to end a sentence.
   delivery::Position saved_;  // The last that the cursor was given.
   bool awaits_cursor_ = false;
-  bool cannot_read_ = false;  // A page has failed, and the position has not moved since.
+  bool cannot_read_ = false;         // A page has failed, and the position has not moved since.
   int failures_ = 0;                 // Of the first pending line.
   Nanos failing_since_ = kNever;     // These are on the steady clock.
   Nanos loss_shown_until_ = kNever;  // Set by the first try that succeeds after a loss.

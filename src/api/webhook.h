@@ -38,7 +38,7 @@ class Webhook : public Sink {
   // Halved while the receiver rejects batches, to find the event at fault, or is too slow for them.
   size_t batch_events_;
   std::optional<Nanos> receivers_lead_;  // Of its clock, over the steady one.
-  int rejections_ = 0;  // Of the first event.
+  int rejections_ = 0;                   // Of the first event.
 };
 
 }  // namespace needlepoint::api

@@ -122,11 +122,11 @@ class Alerter {
   std::vector<store::Entry> parked_;  // States that are still packed.
   absl::Status unpacked_;             // Of the others.
   std::shared_ptr<NoticeReader> notices_;
-  std::map<std::string, Window> last_judged_;    // Since Load, by query, unless that is settled.
+  std::map<std::string, Window> last_judged_;   // Since Load, by query, unless that is settled.
   std::map<std::string, RecentDoubts> doubts_;  // Likewise, as long as the query may run.
-  OpenAlerts open_;                              // A query's `by_key` is away during its turn.
-  std::map<std::string, size_t> counts_;         // Of their alerts,
-  size_t open_count_ = 0;                        // and in all.
+  OpenAlerts open_;                             // A query's `by_key` is away during its turn.
+  std::map<std::string, size_t> counts_;        // Of their alerts,
+  size_t open_count_ = 0;                       // and in all.
   // For each of those, its first window that is not known to have a result.
   std::map<std::string, Window> awaited_;
   Position position_;

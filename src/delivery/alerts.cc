@@ -61,7 +61,7 @@ struct Sighting {
 
   Json values;
   bool suspected = false;
-  Json unseen;  // Only for the alert with no key, like the rest.
+  Json unseen;               // Only for the alert with no key, like the rest.
   bool only_unseen = false;  // And they were not in doubt before.
   SharedKeys shared;
   bool early = false;  // It is a notice's.

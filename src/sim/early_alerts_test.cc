@@ -280,7 +280,8 @@ TEST_F(AlertsBeforeTheClose, AreNotSuspectedOfASumThatCanFall) {
   const Flow flow{Prefix::V4(1), Prefix::V4(0x0a000001), 40'000, 80};
   const Nanos start = StartOf(kFirstWindow + 3);
   workload_.packets.insert(workload_.packets.end(), 20, {0, start, MakeTcp(flow, 0x10, 1'400)});
-  workload_.packets.insert(workload_.packets.end(), 400, {0, start + 2 * kSecond, MakeTcp(flow, 2)});
+  workload_.packets.insert(workload_.packets.end(), 400,
+                           {0, start + 2 * kSecond, MakeTcp(flow, 2)});
   Run(false);
   EXPECT_THAT(history().events, IsEmpty());
 }

@@ -27,8 +27,8 @@ const program::Table* PlainTableOf(const bounds::Leaf& leaf, const program::Prog
   return is_plain ? &program.tables[view->table] : nullptr;
 }
 
-// A query that adds up several keys, as of a customer, has no threshold for any one of them. But one
-// key alone can pass that of the total.
+// A query that adds up several keys, as of a customer, has no threshold for any one of them. But
+// one key alone can pass that of the total.
 std::optional<bounds::Threshold> LoneThreshold(const bounds::SplitQuery& query,
                                                const program::Table& table) {
   bounds::Prober prober(query, kMostProbingWork);

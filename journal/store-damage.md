@@ -15,6 +15,7 @@
 - **A checksum on every value, with nothing else to do.** Commits compare a cursor's stored bytes, and after an upgrade some have a checksum and some do not. etcd has no "or" in conditions, and a pair of range conditions would pass the limit on operations that old guards set. So a node remembers the form in which it last saw each cursor.
 - **Leaving out the epoch,** as guards write it and do not know the level. A node that read a flipped epoch would make all its writes conditional on it, and only the damaged member would take and acknowledge them. The epoch is opaque to every release, so it now simply contains its checksum.
 - **Comparing at the member's latest revision alone.** Once a condition has gone the other way on a damaged copy, its revisions drift from the others', and soon none is common. The audit takes that for damage too.
+- **Trusting the level to stop an old planner.** It learns the level from a plan, and cannot read one with a checksum. A planner of 0.8.0 that we started on an upgraded store ran on, and logged every result as damaged. Planners now write the record of the cluster's start again once the level has risen, and that release exits on reading it.
 - **Pages of a fixed range.** etcd walks all keys of a range to count them, so 200,000 keys in pages of 32 would walk 600 million. The pager narrows the range to the last page's common prefix, and its test holds that under 30 times the keys.
 
 ## Costs

@@ -140,5 +140,21 @@ class FlippedBitTest(ClusterTestCase):
         return (self.dir / "logs" / f"etcd-{member}.log").read_text()
 
 
+class EarlierReleaseTest(ClusterTestCase):
+    def test_the_record_that_it_reads_first_gets_a_checksum_so_that_it_exits(self):
+        def start():
+            with ask_etcd(self.dir, "kv/range", key=b"start") as read:
+                return base64.b64decode(json.load(read)["kvs"][0]["value"])
+
+        self.succeed("up", "--scenario", DEMO)
+        whole = start()
+        self.kill("planner", *range(len(self.processes("planner"))))
+        plain, checksum = whole.split(b"-crc32-")
+        self.assertTrue(json.loads(plain) and checksum)
+        ask_etcd(self.dir, "kv/put", key=b"start", value=plain).close()
+        self.succeed("up")
+        eventually(lambda: start() == whole)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -6,7 +6,7 @@
 
 namespace needlepoint::node {
 
-// For as long as the loop runs.
+// It goes on while the loop runs, until the plans have that level.
 void RaiseLevelWhenAllHaveIt(Participant& self, planner::PlannerNode& planner);
 
 }  // namespace needlepoint::node

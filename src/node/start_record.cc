@@ -75,6 +75,17 @@ store::Operation PutStart(const StartRecord& start) {
   return store::Put(kStartKey, store::FormatRecord(start));
 }
 
+void RewriteStart(store::Store& store, std::function<void(absl::Status)> done) {
+  store.Run({.then = {store::Get({kStartKey})}}, [&store, done](const auto& read) {
+    if (!read.ok() || read->entries[0].empty()) return done(read.status());
+    const store::Entry& start = read->entries[0][0];
+    if (!store::ParseRecord<StartRecord>(start.value).ok()) return done(absl::OkStatus());
+    store.Run({{store::UnchangedSince({kStartKey}, start.modified)},
+               {store::Put(kStartKey, start.value)}},
+              [done](const auto& written) { done(written.status()); });
+  });
+}
+
 store::Txn PresentWindowReads() {
   return {.then = {store::Get({kStartKey}), store::GetLast(store::PlanHeads())}};
 }

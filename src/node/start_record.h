@@ -27,6 +27,8 @@ StartRecord ChooseStart(const deploy::ClusterFile& cluster, Nanos wall_now);
 StartRecord StartAt(const deploy::ClusterFile& cluster, Nanos earliest);
 
 store::Operation PutStart(const StartRecord& start);
+// As it is, in the form in which this node stores its values.
+void RewriteStart(store::Store& store, std::function<void(absl::Status)> done);
 
 // The window that tells who the members are: the current one, or the latest plan's first if that
 // is later. Only a scheduled change of nodes comes after it.

@@ -175,6 +175,7 @@ class Assembly {
     outcome.result.window = setup_.window;
     if (estimate) outcome.result.sampled = DescribeSampling(*estimate, max_rows);
     if (estimate) SuspectBesideSamples(seen, max_rows, outcome.result);
+    if (!estimate && setup_.earlier && setup_.earlier->sampled) MarkPastSampled(outcome.result);
     NameDrained(outcome.result);
     NameCutShort(outcome.result);
     NameDrainedEarlier(outcome.result);
@@ -234,6 +235,14 @@ class Assembly {
     const auto& program = setup_.layouts[0].program;
     if (!names.empty() && program && bounds::LowerPastCanMakeRows(query_, *program))
       result.back_from_drain.assign(names.begin(), names.end());
+  }
+
+  // A kept window does not say how many switches were sampled, at what rate, or how surely.
+  void MarkPastSampled(query::Result& result) const {
+    result.sampled = {.switches = 1,
+                      .unchecked = 1,
+                      .chance = setup_.sampling_chance,
+                      .estimate = result.suspects.value_or(result.rows)};
   }
 
   query::Sampling DescribeSampling(bounds::Relation& estimate, size_t max_rows) const {
@@ -316,6 +325,7 @@ class Assembly {
       kept.reason = stopped_.value_or(setup_.coarse ? Reason::kCoarse
                                       : sampled_    ? Reason::kSampled
                                                     : Reason::kRefining);
+    if (sampled_ && !kept.reason) kept.reason = Reason::kSampled;
     if (!bounded) return kept;
     kept.reported = std::exchange(kept.rows, bounds::TakeKept(query_.steps, *bounded));
     if (missing_.empty() && wire::Encode(kept.reported) == wire::Encode(kept.rows))

@@ -213,9 +213,12 @@ Earlier KeptRows::Recall(Window result) const {
         in_doubt = true;
         continue;
       }
-      in_doubt |= held->second.rows.empty() || !held->second.known.empty();
+      const bool has_doubt = held->second.rows.empty() || !held->second.known.empty();
+      const bool sampled = held->second.reason == query::Reason::kSampled;
+      in_doubt |= has_doubt;
+      earlier.sampled |= sampled;
       earlier.missing.insert(held->second.missing.begin(), held->second.missing.end());
-      if (!earlier.reason) earlier.reason = held->second.reason;
+      if (!earlier.reason && (has_doubt || !sampled)) earlier.reason = held->second.reason;
     }
   }
   if (!in_doubt) return earlier;

@@ -27,7 +27,7 @@ struct KeptWindow {
   std::vector<std::vector<bounds::Row>> rows;      // Whatever the missing switches saw.
   std::vector<uint32_t> missing;                   // Switches.
   std::vector<std::vector<bounds::Row>> reported;  // As if they had none, unless that is the same.
-  std::optional<query::Reason> reason;             // For any other doubt.
+  std::optional<query::Reason> reason;             // For any other doubt, such as that of samples.
 };
 
 // What the `earlier` steps give in one window. Fields are as above.
@@ -40,6 +40,7 @@ struct Earlier {
   std::optional<query::Reason> reason;
   std::set<uint32_t> drained;         // Switches, in any of the windows.
   std::set<uint32_t> always_drained;  // In all those that one of the steps reads.
+  bool sampled = false;               // Some window rests on samples, though its rows may be sure.
 };
 
 // How many of the cluster's windows later the query last reads a window's rows.

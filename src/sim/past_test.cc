@@ -468,6 +468,24 @@ TEST_F(PastTest, ARemovalThatIsCalledOffAtALongWindowsStartEndsNoAlert) {
   EXPECT_EQ(events.count("end"), 0);
 }
 
+TEST_F(PastTest, AResultIsSampledForAsLongAsItsPastIs) {
+  Send(1, 0, 30);
+  Send(2, 12, 12, /*packets=*/1'000);
+  workload_.level = 3;
+  workload_.cluster.config.sampled_one_in["s0"] = 2;
+  Start(
+      "query q { let busy = packets | reduce n = count() by ip.dst | filter n > 1500;"
+      " busy | anti join earlier(busy, 24s, 3s) on ip.dst }");
+  RunInto(8);
+  Submit({.drain = {"s0"}});
+  RunInto(24);
+  auto results = Results();
+  EXPECT_EQ(results[12]["rows"].size(), 1);
+  EXPECT_EQ(results[12]["status"], "degraded");
+  EXPECT_TRUE(results[12].contains("sampled"));
+  EXPECT_EQ(results[22]["status"], "exact");
+}
+
 TEST_F(PastTest, ADrainThatOnlyPreviousReadsClearsNoAlert) {
   Send(1, 0, 30);
   workload_.level = 3;

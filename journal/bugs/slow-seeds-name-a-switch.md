@@ -10,6 +10,8 @@
 
 ## Still open
 
+Most of what follows was [mended later](../witnesses-for-blame.md#the-simulator).
+
 Of 1,500 new seeds from 3100000, ten named a healthy switch at 80f0af72, and two were throttled within a reservation. These were replayed at 3c323c86. Seeds 3100016, 3100033, 3100207, 3100562 and 3101025 pass there, perhaps only because their timing moved. No row or bound is wrong in the others.
 
 | seeds | what the trace shows |

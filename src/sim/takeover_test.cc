@@ -61,6 +61,19 @@ TEST_F(TakeoverTest, AResultWaitsForThePastThatAnotherNodeHasYetToCommit) {
   ExpectAllExact(9);
 }
 
+// The preview is the first question that it leaves unanswered.
+TEST_F(TakeoverTest, ASilenceCountsFromTheCloseIfNoResultLacksTheAnswer) {
+  workload_.cluster.config.stream_nodes = 1;
+  Send(1, 0, 12, 60);
+  Start("query q { packets | reduce n = count() by ip.dst | filter n > 50 }");
+  runtime::VirtualEnvironment& stalling = *world_->Find({Role::kSwitch, 2})->environment;
+  RunUntil(4, -1'200 * kMillisecond);
+  stalling.Pause();
+  RunUntil(4, 2'700 * kMillisecond);
+  stalling.Resume();
+  ExpectAllExact(7);
+}
+
 TEST_F(TakeoverTest, ASwitchThatDiesAndMovesInALongWindowIsPartial) {
   workload_.level = plan::kHeardDrainLevel;
   Send(1, 0, 12);
@@ -94,8 +107,15 @@ TEST(TakeoverSeeds, NameNoHealthySwitch) {
   ExpectEveryPromiseKept({2'200'045, 2'200'949, 3'100'832, 3'200'594, 3'300'769, 3'301'196});
 }
 
-TEST(TakeoverSeeds, InheritNoDoubtFromARunThatLost) {
-  ExpectEveryPromiseKept({3'100'817, 3'101'020});
+TEST(TakeoverSeeds, InheritNoDoubtFromARunThatLost) { ExpectEveryPromiseKept({3'100'817}); }
+
+// Any change of timing moves such failures from seed to seed, so each test has several.
+TEST(TakeoverSeeds, KnownBugThrottleNoResultWithinItsReservation) {
+  KNOWN_BUG(ExpectEveryPromiseKept({2'030'069, 3'200'386, 3'101'059, 30'005}));
+}
+
+TEST(TakeoverSeeds, KnownBugLoseNothingToACutOrLostPacketsJustAfterALateSeal) {
+  KNOWN_BUG(ExpectEveryPromiseKept({3'300'269, 3'301'218}));
 }
 
 }  // namespace

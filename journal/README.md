@@ -7,6 +7,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 
 - [What a switch keeps for a key that it was not told about](cells-with-incumbents.md)
 - [Narrower cells](narrow-cells.md)
+- [Cells are narrow only where a saturated count decides](cells-that-decide.md)
 - [Leased slots](leased-slots.md)
 - [Refining by prefix](refining-by-prefix.md)
 - [Pinning a flood's victims one window sooner](looking-ahead.md)
@@ -132,6 +133,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Percentiles of a history, ranges in tables, and a watch of one query](history-by-steps.md)
 - [One mitigation for a carpet attack](carpet-mitigation.md)
 - [Alerts that do not wait for their results](early-alerts.md)
+- [Which missing switches keep an alert open](outages-and-alerts.md)
 - [Alerts before the close](digests.md)
 
 ## Captures and live interfaces

@@ -151,8 +151,9 @@ void Alertmanager::Refresh(bool /*is_first*/, std::function<void(absl::Status)> 
   std::erase_if(paging_, [now = ReceiversTime()](const auto& one) { return one.second < now; });
   reposts_.reset();
   delivery::ReadOpenAlerts(context_, [this, done](absl::StatusOr<delivery::OpenAlerts> open) {
-    if (open.ok()) reposts_ = Reposts{*std::move(open)};
-    done(open.status());
+    if (!open.ok()) return done(open.status());
+    reposts_ = Reposts{*std::move(open)};
+    done(absl::OkStatus());
   });
 }
 

@@ -91,14 +91,18 @@ LinesByQuery StoredLines(World& world) {
 // What a planner that never failed would have stored.
 LinesByQuery LinesOfResults(const Config& config, World& world) {
   LinesByQuery lines;
-  std::map<std::string, delivery::QueryAlerts> open;
+  std::map<std::string, std::pair<delivery::QueryAlerts, delivery::RecentDoubts>> open;
   for (const delivery::Record& record : RecordsOf(delivery::kResultLog, world)) {
     for (Window window = record.FirstWindow(); window <= record.window;
          window += record.repeats.period) {
       const std::string own = record.repeats.MoveLine(record.lines[0], record.window, window);
       const auto result = delivery::ResultView::Parse(own).value();
+      auto& [alerts, doubts] = open[record.query];
+      if (alerts.by_key.empty()) alerts.outages = doubts.OutagesBefore(result);
+      const delivery::Circumstances past{.last_doubts = doubts.DoubtsBefore(result)};
+      doubts.Note(result, window);
       for (std::string& line :
-           delivery::AdvanceAlerts(config, record.query, window, result, open[record.query]))
+           delivery::AdvanceAlerts(config, record.query, window, result, alerts, past))
         lines[record.query].push_back(std::move(line));
     }
   }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/known_bug.h"
 #include "base/parallel.h"
 #include "base/time_format.h"
 #include "packet/make_packet.h"
@@ -270,6 +271,15 @@ TEST_F(AlertsBeforeTheClose, StartForATotalByCustomer) {
       early.insert(event["query"]);
   }
   EXPECT_THAT(early, ElementsAre("counts", "limits", "sums"));
+}
+
+TEST_F(AlertsBeforeTheClose, KnownBugStartForATotalThatNoSingleAddressPasses) {
+  workload_.first_queries = {query::CompileWithTable(
+      "packets | lookup t on net.dst | reduce n = count() by customer, net.proto | filter n > 900",
+      "prefix,customer\n10.0.0.0/30,acme\n10.0.0.8/30,acme\n")};
+  Run(false);
+  ASSERT_THAT(history().events, testing::Not(IsEmpty()));
+  KNOWN_BUG(EXPECT_LT(history().events[0].time, CloseOf(kFirstWindow + 3)));
 }
 
 // The sum is 26,800 at first, and 2,800 at the close.

@@ -412,7 +412,9 @@ def _lacks_cause(event, rows):
     if window not in rows or is_early_suspicion(event):
         return None
     if key is None:
-        is_needless = event["event"] != "end" and "unseen" in event and not _has_unseen(window, rows)
+        is_needless = (
+            event["event"] != "end" and "unseen" in event and not _has_unseen(window, rows)
+        )
         return "calls keys unseen, though none is" if is_needless else None
     if event["event"] != "end" and key not in rows[window].rows_for(event):
         return "has no row"

@@ -85,8 +85,8 @@ int Decode() {
     for (const FlowSample& one : datagram.samples) {
       const std::string header(FrameOf(one, bytes).bytes);
       json["samples"].push_back({one.sequence, one.source_class, one.source_index, one.one_in,
-                                 one.drops, one.input, std::min(one.output, kNoSinglePort), one.wire_length,
-                                 absl::BytesToHexString(header)});
+                                 one.drops, one.input, std::min(one.output, kNoSinglePort),
+                                 one.wire_length, absl::BytesToHexString(header)});
     }
     for (const PortCounters& one : datagram.counters) {
       const auto& packets = one.packets_in;

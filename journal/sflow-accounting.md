@@ -57,6 +57,7 @@ In three alternate runs of `bench/sflow_rate.py` on a shared host, a second of C
 
 ## The test of real exporters
 
-Its two judged windows were too wide whenever the sender or an exporter had waited for a core, and rightly so: 71 of 794 under load. They now run at a higher priority, and any two of four windows must be narrow and checked.
+Its two judged windows were too wide whenever the sender or an exporter had waited for a core, and rightly so: 71 of 794 under load. We first gave them a higher priority, and asked for any two of four windows to be narrow. With four copies of the test on three cores, that still failed 3 of 20 runs.
+The distance from the estimate to the lower bound does not depend on stalls, and is now judged in all four windows. The whole width is judged only if the sender was never 20 ms late.
 `Lag.DoubtsFewSamplesOfARouterThatSendsInBatches` holds every window to that width in virtual time.
 pmacct sends counters every 20 s, so no alert could have ended between the test's faults. The test lists its port as unsampled.

@@ -42,6 +42,7 @@ CONFIG = '[captures]\nrepeats = "count"\n[sampling.unsampled_ports]\npmacct = [0
 SPREAD = "query spread { packets | distinct ip.dst, ip.src | reduce n = count() by ip.dst }"
 # The clocks of the sender and the switches cannot agree to the packet, so a boundary is left quiet.
 QUIET_SECONDS = 0.1
+CALM_SECONDS = 0.02
 BURSTS = 280
 PACKETS_IN_BURST = 50
 
@@ -192,7 +193,9 @@ class RealExportersTest(SflowTestCase):
             start = window * WINDOW_SECONDS + QUIET_SECONDS
             end = (window + 1) * WINDOW_SECONDS - QUIET_SECONDS
             for burst in range(BURSTS):
-                time.sleep(max(0, start + (end - start) * burst / BURSTS - time.time()))
+                due = start + (end - start) * burst / BURSTS
+                time.sleep(max(0, due - time.time()))
+                self.lateness[window] = max(self.lateness.get(window, 0), time.time() - due)
                 if burst == BURSTS // 3 and step:
                     self.windows_of[window - first] = self.steps.submit(windows_taken, step)
                 for name in LINKS:
@@ -239,6 +242,26 @@ class RealExportersTest(SflowTestCase):
             else:
                 self.assertIn(row, result["rows"])
 
+    def assert_narrow(self, results, truths):
+        """Samples that a stall has made late rightly raise an upper bound. So the whole width is
+        judged only on a calm host, and src/sampled/lag_test.cc judges it in virtual time."""
+        widths = []
+        for result in results:
+            each = truths["each", result["window"]]["rows"]
+            sampled = sum(row["n"] for row in each if row["switch"] != "local")
+            # A normal tail of 10^-9 lies 6.11 deviations out, on either side.
+            required = 6.11 * math.sqrt(sampled * (ONE_IN - 1))
+            entry = result["affected"][0]
+            low, high = entry["bounds"]["n"]
+            self.assertLess(result["sampled"]["estimate"][0]["n"] - low, 1.5 * required)
+            if entry["reason"] == "sampled" and result["sampled"]["unchecked"] < 2:
+                widths.append((high - low) / (2 * required))
+        self.assertNotEqual(widths, [])
+        late = max(self.lateness[result["window"]] for result in results)
+        print(f"The sender was up to {late:.3f} s late. Widths over those required: {widths}")
+        if late < CALM_SECONDS:
+            self.assertGreaterEqual(sum(width < 1.5 for width in widths), 2, widths)
+
     def pause(self, pid, seconds):
         os.kill(pid, signal.SIGSTOP)
         time.sleep(seconds)
@@ -247,6 +270,7 @@ class RealExportersTest(SflowTestCase):
     def test_bounds_hold_the_truth_through_faults(self):
         self.steps = self.enterContext(ThreadPoolExecutor())
         self.windows_of = {}  # By step.
+        self.lateness = {}  # The sender's longest, by window.
         self.start_exporters()
         self.succeed(
             *("up", "--interface", "local", "--sflow", PORT),
@@ -292,20 +316,7 @@ class RealExportersTest(SflowTestCase):
         began, _, ended = (window - first for window in windows_of[8])
         self.assertIn({"ovs"}, map(missing, total[began : ended + 1]))
 
-        # A normal tail of 10^-9 lies 6.11 deviations out, on either side.
-        ratios = []
-        for index in (1, 2, 3, 4):
-            each = truths["each", first + index]["rows"]
-            sampled = sum(row["n"] for row in each if row["switch"] != "local")
-            low, high = total[index]["affected"][0]["bounds"]["n"]
-            if total[index]["affected"][0]["reason"] != "sampled":
-                continue
-            ratio = (high - low) / (2 * 6.11 * math.sqrt(sampled * (ONE_IN - 1)))
-            print(f"window {index}: {ratio:.2f} times as wide as the sampling requires")
-            if total[index]["sampled"]["unchecked"] < 2:
-                ratios.append(ratio)
-        # A stall rightly widens a window, so it is not said which two must be narrow and checked.
-        self.assertGreaterEqual(sum(ratio < 1.5 for ratio in ratios), 2, ratios)
+        self.assert_narrow(total[1:5], truths)
 
         printed = self.succeed("history", "flood", "--events", "--from", "10m", "--json")
         start, *_, end = (event for event in map(json.loads, printed.splitlines()) if event["key"])

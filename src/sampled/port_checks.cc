@@ -180,8 +180,7 @@ void PortChecks::AddCounters(Nanos now, uint32_t sub_agent, const PortCounters& 
   Port* port = Find(now, counters.port, accounts);
   if (port == nullptr) return;
   // An agent that lacks the counters may also give zeros.
-  if (std::ranges::all_of(counters.packets_in, IsBlank) && IsRecent(port->entered_at, now))
-    return;
+  if (std::ranges::all_of(counters.packets_in, IsBlank) && IsRecent(port->entered_at, now)) return;
   has_counters_ = true;
   port->is_virtual |= counters.IsVirtual();
   port->sub_agent = sub_agent;

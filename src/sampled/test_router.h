@@ -23,7 +23,7 @@ class TestRouter {
     uint32_t one_in = 100;
     uint32_t name = 0;  // If samples give a bundle or a subinterface in its place.
     bool samples_egress = false;
-    double kept = 1;      // The part of its due samples that it takes, without saying so.
+    double kept = 1;  // The part of its due samples that it takes, without saying so.
     int64_t counts_each_as = 1;
     Nanos polled_at = 0;  // Its counters last arrived.
 

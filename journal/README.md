@@ -62,6 +62,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Going on without a slow switch](slow-switches.md)
 - [A clean first second](first-second.md)
 - [One rule for naming a switch](naming-a-switch.md)
+- [A switch is named only with a witness](witnesses-for-blame.md)
 - [A round as one object, and fewer rounds](rounds-in-one-object.md)
 - [A stream node with a thousand links](thousand-links.md)
 - [A thread for a stream node's links](link-thread.md)

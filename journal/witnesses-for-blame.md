@@ -53,8 +53,9 @@ Counted as before, by the declarations in the headers of src/stream, with `std::
 |---|---|---|
 | 1,500 with slow switches, from 3300000 | 8 | 3 |
 | 1,000 mixed, from 2200000 | 3 | 0 |
+| 1,000 new ones with slow switches, from 3500000 | not run; 0.4% of others | 0 |
 
-**Those seeds were used to tune the rule,** and ran on builds shortly before the last. Of the 11 that failed before, and 15 that [an older page](bugs/slow-seeds-name-a-switch.md#still-open) lists, three still fail. The other 13 of [the 24](final-runs.md#10000-new-seeds) lie in ranges that were not run again.
+**The first two rows were used to tune the rule,** and ran on builds shortly before the last. The third ran once, on the last. Of the 11 that failed before, and 15 that [an older page](bugs/slow-seeds-name-a-switch.md#still-open) lists, three still fail. The other 13 of [the 24](final-runs.md#10000-new-seeds) lie in ranges that were not run again.
 
 | still failing | why |
 |---|---|

@@ -10,4 +10,4 @@
 
 **Cost.** Such a result is computed twice, or begins later.
 
-**Tests.** `TakeoverTest.APastFromARunThatLostTheCommitIsReadAgain`, `AResultWaitsForThePastThatAnotherNodeHasYetToCommit` and `TakeoverSeeds.InheritNoDoubtFromARunThatLost`.
+**Tests.** `TakeoverTest.APastFromARunThatLostTheCommitIsReadAgain`, `AResultWaitsForThePastThatAnotherNodeHasYetToCommit` and `TakeoverSeeds.InheritNoDoubtFromARunThatLost`. Only the last fails without the fix, so the second cause is known from reading alone.

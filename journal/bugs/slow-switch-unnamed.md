@@ -26,7 +26,7 @@ On b83ede75 the same script had 57, 74, 65 and 179 of 480 such results, on a bus
 
 **Cause.** A switch that was stopped counts its backlog before it seals, so its first answer came at about 2.9 s. That wait was forgiven as a late seal, and less than the patience of 0.6 s was left.
 
-**Fix.** A first answer is due at 3.1 s, and after a late one that leaves no time for the patience, the next is due in a round trip. See [the rule](../witnesses-for-blame.md). The script now has 0 of 480. The median result still takes over 3 s, as it waits for that switch.
+**Fix.** A first answer is due at 3.1 s, and after a late one that leaves no time for the patience, the next is due in a round trip. See [the rule](../witnesses-for-blame.md). The script now has 0 of 480. Its control had 74 when the whole cluster shared one busy core, and none on five. The median result still takes over 3 s, as it waits for that switch.
 
 **What failed.** Any answer reset what a link owed, though later pulls were still out. That hid up to 0.3 s of the last stall.
 

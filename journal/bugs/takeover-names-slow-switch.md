@@ -14,6 +14,10 @@
 | A helper's disproved accusation was committed after two divisions. A stall in a later window was held against a run. | Both paths are deleted. | none of their own |
 | A busy node took its own backlog for the switch's lag. | That now needs a witness too. Reports still carry no time of arrival, so nodes that are all as busy confirm each other. | none |
 
+The tests of the short cut, of the owner that is cut off and of the throttled successor **also pass without the fix**, so they only guard the behaviour. Seeds 2200949 and 3100832 do fail without it. No test shows the gain of waiting for the deadline.
+
+With nine clusters and other tests on five cores, the script named a switch in 31 results, and under half were exact. With two cores for it, all 1,020 were exact.
+
 **A wrong guess** was that the script showed only the first two causes. With those mended it still named a switch in 3 windows, and the new log showed the third.
 
 **Costs** are in the page on the rule, and so are the seeds that still fail.

@@ -117,6 +117,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Outlasting a lost etcd member](lost-members.md)
 - [What etcd 3.4.23's known faults do to this store](etcd-known-faults.md)
 - [What the code assumes of the software under it](assumptions.md)
+- [Checksums on the store's records, and audits of its copies](store-damage.md)
 
 ## Results, alerts and access
 

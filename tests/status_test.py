@@ -4,8 +4,10 @@ import base64
 import http.client
 import json
 import os
+import signal
 import ssl
 import subprocess
+import threading
 import tomllib
 from unittest import mock
 
@@ -28,6 +30,15 @@ class StatusTest(ClusterTestCase):
         self.add_query("total")
         eventually(lambda: "or drained: switch edge" in " ".join(self.status()["problems"]))
         self.assertEqual(self.processes("switch")[0]["state"], "up")
+
+    def test_a_node_that_lacks_cpu_time_for_a_second_is_up(self):
+        self.start({"edge.pcap": pcap([10, 11])})
+        pid = self.processes("stream")[0]["pid"]
+        waking = threading.Timer(0.9, os.kill, (pid, signal.SIGCONT))
+        os.kill(pid, signal.SIGSTOP)
+        waking.start()
+        self.addCleanup(waking.join)
+        self.assertEqual(self.processes("stream")[0]["state"], "up")
 
     def test_an_older_release_says_that_it_cannot_run_the_cluster(self):
         with mock.patch.dict(os.environ, NEEDLEPOINT=os.environ["NEEDLEPOINT"] + "_next"):

@@ -57,6 +57,20 @@ ordered_json DescribeProcess(node::Participant& self, const deploy::StateFolder&
   return process;
 }
 
+// A local process that is known to run may only lack CPU time, so it gets as long as a remote one.
+absl::Status ProbeNodes(node::Participant& self, const deploy::StateFolder& folder, Nanos timeout) {
+  const auto is_awaited = [&](const deploy::NodeName& node) {
+    return node.role != deploy::kEtcdRole &&
+           DescribeProcess(self, folder, node, {})["state"] == "unresponsive";
+  };
+  const Nanos give_up = net::SteadyNow() + kRemoteProbeTimeout;
+  do {
+    NP_RETURN_IF_ERROR(self.AwaitStage(Stage::kLoading, timeout).status());
+    timeout = std::min(timeout, give_up - net::SteadyNow());
+  } while (timeout > 0 && std::ranges::any_of(deploy::ListNodes(self.cluster()), is_awaited));
+  return absl::OkStatus();
+}
+
 absl::StatusOr<store::TxnResult> Run(node::Participant& self, const store::Txn& txn) {
   return self.loop().Await<absl::StatusOr<store::TxnResult>>(
       [&](auto done) { self.store().Run(txn, done); });
@@ -200,7 +214,7 @@ absl::Status Status(const StatusOptions& options) {
   const Nanos timeout = cluster.credentials.empty() ? kProbeTimeout : kRemoteProbeTimeout;
   // Without the store, the file's nodes are shown.
   self->FollowPlans(timeout, deploy::ClusterFile::Moves::kPast).IgnoreError();
-  NP_RETURN_IF_ERROR(self->AwaitStage(Stage::kLoading, timeout).status());
+  NP_RETURN_IF_ERROR(ProbeNodes(*self, {options.cluster.dir}, timeout));
   const std::vector<etcd::MemberHealth> members = cluster.memory_store
                                                       ? std::vector<etcd::MemberHealth>()
                                                       : self->store_admin().PatientHealth();

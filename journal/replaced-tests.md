@@ -277,3 +277,17 @@ At a load of 250 on 32 cores the second test once counted 200 as exact, as it mu
 
 Its short pause has 1.5 s of margin to cover a close, and missed it in one of 20 runs, at a load of 255 on 32 cores. The test looked for the switch within that margin, by reading all the host's processes, which took up to 0.84 s in 200 tries at a somewhat lower load.
 It now looks at the first result, a window earlier. The pauses and the assertions are the same. A result that is 1.5 s late would still fail it.
+
+Since then it [times the pauses by its promptest result](bugs/tests-on-a-busy-host.md#catch_up_test-times-its-pauses-by-one-result).
+
+## Checks that were restored for 0.9.0
+
+| test | what it requires again |
+|---|---|
+| The fault checker | `back_from_drain` needs a drain that has just ended, and `link_down_since` a cut of that switch in that window. |
+| `UnmatchedRowsAreNotNewOnceTheirColumnHoldsNumbers` | Up to window 12 there are only two certain events, the true row's start and end. |
+| `frame_fuzz.cc` | The length that it skipped must be the capture's. |
+| `WorkersTest` | The old input is a second case, with its new outcome. |
+| The tutorials | The first runs on a real disk, and CI stops if `ip`, `tshark` or `gobgpd` is missing. |
+
+The history's tests stay on a tmpfs, as their windows last one second and they would share the disk with the fault tests. Planning is the same at levels 3 and 4, and the mixed seeds run at both.

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import math
 import os
 import signal
 import subprocess
@@ -24,7 +25,7 @@ QUERIES = """
 query all { packets | reduce n = count(), bytes = sum(ip.len) }
 query before { let now = packets | reduce n = count(); previous(now) }
 """
-# After the first result of that window comes, half a window passes, and then the pause.
+# Each pause begins half a window after that window's close.
 PAUSES = {1: 0.8, 4: 4}
 EXACT_BEFORE, EXACT_FROM = 5, 11
 
@@ -44,8 +45,8 @@ class CatchUpTest(ClusterTestCase):
         switches = {pid: line for pid, line in lines.items() if line[1:2] == ["switch"]}
         return min(switches, key=switches.get)
 
-    def pause(self, pid, windows):
-        time.sleep(WINDOW_SECONDS / 2)
+    def pause(self, pid, close, windows):
+        time.sleep(max(0, close + WINDOW_SECONDS / 2 - time.monotonic()))
         os.kill(pid, signal.SIGSTOP)
         try:
             time.sleep(windows * WINDOW_SECONDS)
@@ -63,12 +64,15 @@ class CatchUpTest(ClusterTestCase):
         timeline = self.folder / "timeline.jsonl"
         paced = command(*run, "--speed=1", "--threads=4", "--dir", self.dir, "--timeline", timeline)
         lines, pauses, switch = [], dict(PAUSES), None
+        first_close = math.inf  # By the promptest result, so that a slow one delays no pause.
         with subprocess.Popen(paced, stdout=subprocess.PIPE) as cluster:
             for line in cluster.stdout:
                 lines.append(line)
+                latest = max(by_window(lines))[0]
+                first_close = min(first_close, time.monotonic() - latest * WINDOW_SECONDS)
                 switch = switch or self.a_switch()  # Early, as it reads all the host's processes.
-                if windows := pauses.pop(max(by_window(lines))[0], None):
-                    self.pause(switch, windows)
+                if windows := pauses.pop(latest, None):
+                    self.pause(switch, first_close + latest * WINDOW_SECONDS, windows)
         results = by_window(lines)
         self.assertEqual((cluster.returncode, pauses), (0, {}))
         self.assertEqual((len(lines), results.keys()), (len(truth), truth.keys()))

@@ -28,10 +28,9 @@ std::vector<Recounts::Span> Recounts::LongSamplesOf(uint32_t switch_index) const
 
 void Recounts::AddSample(Span span, uint32_t switch_index, std::span<const uint64_t> marks) {
   if (span.first < 0 || span.first > span.last || HasSample(span, switch_index)) return;
-  std::optional<PacketMarks> unpacked = PacketMarks::Unpack(marks);
-  if (!unpacked) return;
   Samples& samples = samples_[span];
-  samples.by_switch[switch_index] = *std::move(unpacked);
+  // One that cannot be read still shows that the switch is live.
+  samples.by_switch[switch_index] = PacketMarks::Unpack(marks).value_or(PacketMarks{});
   samples.poll.reset();
   samples.last_added = ++added_;
   const auto is_alike = [&](const auto& held) { return held.first.IsLong() == span.IsLong(); };

@@ -27,8 +27,7 @@ std::string KeysAt(int64_t offset) { return fmt::format("changes/{}/", store::Pa
 
 // Empty if no query has the name by that window.
 std::string NewestText(const Snapshot& base, const std::string& name, Window from) {
-  const auto failed = base.catalog.failed.find(name);
-  if (failed != base.catalog.failed.end()) return failed->second.text;
+  if (const auto* failed = base.catalog.FailedForGood(name)) return failed->text;
   const allocate::AllocatedQuery* query = FindQuery(*base.plan, name);
   return query != nullptr && query->last_window >= from ? query->text : "";
 }

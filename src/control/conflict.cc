@@ -15,10 +15,11 @@ namespace {
 
 // 0 if the query has ended by `from`, or never was.
 int64_t NewestVersion(const Snapshot& base, const std::string& name, Window from) {
-  const auto failed = base.catalog.failed.find(name);
-  if (failed != base.catalog.failed.end()) return failed->second.version;
+  if (const auto* failed = base.catalog.FailedForGood(name)) return failed->version;
   const auto* query = FindQuery(*base.plan, name);
-  return query != nullptr && query->last_window >= from ? query->version : 0;
+  if (query != nullptr && query->last_window >= from) return query->version;
+  const auto ending = base.catalog.failed.find(name);
+  return ending != base.catalog.failed.end() ? ending->second.version : 0;
 }
 
 // Whether the request brings more tables than there is room for beside those of running queries.
@@ -111,8 +112,10 @@ bool IsAnothers(const std::string& name, const Caller& caller, const Snapshot& b
   const auto is_hidden = [&](const allocate::AllocatedQuery& query) {
     return query.name == name && query.last_window >= from && !caller.Sees(query.labels);
   };
-  return caller.IsLimited() &&
-         (base.catalog.failed.contains(name) || std::ranges::any_of(base.plan->queries, is_hidden));
+  const bool has_successor =
+      base.catalog.FailedForGood(name) == nullptr && FindQuery(*base.plan, name) != nullptr;
+  return caller.IsLimited() && ((base.catalog.failed.contains(name) && !has_successor) ||
+                                std::ranges::any_of(base.plan->queries, is_hidden));
 }
 
 std::vector<Answer> RefuseConflicts(std::vector<Request>& requests, const Snapshot& base,

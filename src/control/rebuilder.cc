@@ -36,7 +36,7 @@ Successors PlanAllAfresh(allocate::Planner& planner, const std::vector<store::Pl
   for (size_t i = heads.size(); i-- > 0;) {
     const Window last = i + 1 < heads.size() ? heads[i + 1].from - 1 : kNever;
     PlanOwed(planner, catalogs[i], heads[i].from, {settled, last}, rebuilt);
-    Catalog catalog = SetAside(catalogs[i], rebuilt.failures);
+    Catalog catalog = SetAside(catalogs[i], rebuilt.failures, std::max(settled, heads[i].from));
     successors[i] = {planner.Admit(Select(rebuilt.all, catalog), {}, heads[i].from).plan,
                      std::move(catalog)};
   }
@@ -62,7 +62,7 @@ absl::StatusOr<Successors> ResumeAll(allocate::Planner& planner,
     plan.members = catalogs[i].members.value_or(listed);
     plan.drains = catalogs[i].drains;
     NP_ASSIGN_OR_RETURN(plan, planner.Resume(std::move(plan)));
-    successors.push_back({std::move(plan), SetAside(catalogs[i], checked.failures)});
+    successors.push_back({std::move(plan), SetAside(catalogs[i], checked.failures, heads[i].from)});
   }
   return successors;
 }

@@ -179,7 +179,8 @@ TEST_F(RebuilderTest, KeepsTheTextOfAQueryThatNoLongerFits) {
   Restart(0);
   time_.RunFor(10 * kBeat);
   const store::Catalog catalog = Latest()->catalog;
-  ASSERT_THAT(catalog.failed, ElementsAre(Key("kept"), Key("replaced")));
+  ASSERT_THAT(catalog.failed, ElementsAre(Key("brief"), Key("kept"), Key("replaced")));
+  EXPECT_NE(catalog.failed.at("brief").last_window, kNever);
   EXPECT_EQ(catalog.failed.at("kept").text, TestChange(TestSource("kept")).query->text);
   EXPECT_THAT(catalog.failed.at("kept").why, HasSubstr("no longer fits"));
   EXPECT_EQ(catalog.failed.at("replaced").version, 2);

@@ -101,11 +101,18 @@ void PlanOwed(allocate::Planner& planner, const Catalog& catalog, Window from,
   }
 }
 
-Catalog SetAside(Catalog catalog, const std::map<std::string, std::string>& failures) {
+Catalog SetAside(Catalog catalog, const std::map<std::string, std::string>& failures, Window owed) {
   for (const Catalog::Query& query : catalog.queries) {
     const auto why = failures.find(query.text);
-    if (why == failures.end() || query.last_window != kNever) continue;
-    catalog.failed[query.name] = {query.version, query.text, why->second};
+    if (why == failures.end() || query.last_window < std::max(owed, query.first_window)) continue;
+    const auto other = catalog.failed.find(query.name);
+    if (other != catalog.failed.end() && other->second.last_window > query.last_window) continue;
+    const std::string until =
+        query.last_window == kNever
+            ? ""
+            : fmt::format("this version was to run through window {}, but ", query.last_window);
+    catalog.failed[query.name] = {query.version, query.text, until + why->second,
+                                  query.last_window};
   }
   std::erase_if(catalog.queries, [&](const auto& query) { return failures.contains(query.text); });
   return catalog;

@@ -34,8 +34,10 @@ void PlanRest(allocate::Planner& planner, const store::Catalog& catalog, Window 
 void PlanOwed(allocate::Planner& planner, const store::Catalog& catalog, Window from,
               Timeline::Stretch owed, Rebuilt& rebuilt);
 
-// Takes the queries that cannot run off the catalog's list, and keeps the standing ones as failed.
-store::Catalog SetAside(store::Catalog catalog, const std::map<std::string, std::string>& failures);
+// Takes the queries that cannot run off the catalog's list, and keeps as failed those that owe
+// results from `owed` on.
+store::Catalog SetAside(store::Catalog catalog, const std::map<std::string, std::string>& failures,
+                        Window owed);
 
 // The part of `all` that the catalog lists, with its versions and windows.
 allocate::Allocation Select(const allocate::Allocation& all, const store::Catalog& catalog);

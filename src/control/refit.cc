@@ -29,7 +29,10 @@ std::optional<int64_t> ShareFor(const plan::Members& members, const Config& conf
   return config.budget / config.stream_nodes;
 }
 
-bool IsUnfit(const Catalog::Failed& query) { return query.why.starts_with(kNoLongerFits); }
+// A version that was to end is not tried again, as it would replace its successor or never end.
+bool IsUnfit(const Catalog::Failed& query) {
+  return query.last_window == kNever && query.why.starts_with(kNoLongerFits);
+}
 
 // Gives the queries what a catalog does not hold. A version must have the same steps in every plan,
 // so a query that is split differently gets a new one.
@@ -138,7 +141,7 @@ Revision PlanAfresh(allocate::Planner& planner, const Snapshot& base, Window fro
   Rebuilt rebuilt =
       PlanByAge(planner, Generations(catalog, *base.plan), base.plan->program.secret, from);
   PlanOwed(planner, catalog, from, {from, kNever}, rebuilt);
-  catalog = SetAside(std::move(catalog), rebuilt.failures);
+  catalog = SetAside(std::move(catalog), rebuilt.failures, from);
 
   Revision revision{.plan = planner.Admit(Select(rebuilt.all, catalog), {}, from).plan};
   CarryOver(base, *revision.plan);

@@ -65,8 +65,12 @@ void ReplanTrigger::Run(std::function<void()> done) {
         NextRenewal(*(*base)->plan, calendar_, context_.cluster.unpaced);
     const bool may_round =
         tries_to_round_ > 0 && (*base)->plan->members.level >= kLateRoundingLevel;
-    const auto work = [renewal, may_round, planner = context_.planner, plan = (*base)->plan,
-                       now = calendar_.Current(), config = context_.cluster.config] {
+    const bool failure_is_over = std::ranges::any_of((*base)->catalog.failed, [&](const auto& one) {
+      return one.second.last_window < calendar_.Current();
+    });
+    const auto work = [renewal, may_round, failure_is_over, planner = context_.planner,
+                       plan = (*base)->plan, now = calendar_.Current(),
+                       config = context_.cluster.config] {
       if (NeedsRefit(*plan, config)) return Finding{.refits = true};
       if (may_round && !RoundedTooSoon(*plan, config, now + 1).empty())
         return Finding{.rounds = true};
@@ -74,7 +78,7 @@ void ReplanTrigger::Run(std::function<void()> done) {
           config.levers.replan ? planner->Replan(*plan) : std::nullopt;
       // Publishing the same layout again frees the room of queries that have ended, and lets nodes
       // that have left stop.
-      if (!layout && (renewal || IsOutdated(*plan, now))) layout = *plan;
+      if (!layout && (renewal || failure_is_over || IsOutdated(*plan, now))) layout = *plan;
       return Finding{.layout = std::move(layout)};
     };
     const bool has_unfit = HasUnfitQuery((*base)->catalog);

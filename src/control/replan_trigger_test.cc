@@ -47,6 +47,34 @@ TEST_F(ReplanTriggerTest, AQueryThatLoweredLimitsCannotHoldFailsAloneUntilTheyAr
   EXPECT_TRUE(Latest()->catalog.failed.empty());
 }
 
+TEST_F(ReplanTriggerTest, AVersionThatLoweredLimitsCannotHoldIsFailedUntilItWouldHaveEnded) {
+  Start();
+  for (const std::string name : {"edited", "removed"})
+    Change(TestChange("query " + name + " { packets | reduce n = count() by ipv6.dst }"));
+  const Window due = time_.Now() / kLength + 30;
+  Request request{.changes = {TestChange(TestSource("edited")), {"removed"}}};
+  request.window = due;
+  request.overwrite = true;
+  ASSERT_TRUE(Submit(request).ok());
+  const SwitchLimits usual = cluster_.config.limits;
+  cluster_.config.limits.parsed_field_bits = 64;
+  RestartAllAndReplan();
+  const auto both = testing::ElementsAre(testing::Key("edited"), testing::Key("removed"));
+  ASSERT_THAT(Latest()->catalog.failed, both);
+  EXPECT_EQ(Latest()->catalog.failed.at("edited").version, 1);
+
+  cluster_.config.limits = usual;
+  RestartAllAndReplan();
+  EXPECT_THAT(Latest()->catalog.failed, both);
+
+  time_.RunFor(30 * kLength);
+  RestartAllAndReplan();
+  EXPECT_THAT(Latest()->catalog.failed, testing::IsEmpty());
+  ASSERT_EQ(Latest()->plan->queries.size(), 1);
+  EXPECT_EQ(Latest()->plan->queries[0].version, 2);
+  EXPECT_EQ(Latest()->plan->queries[0].first_window, due);
+}
+
 TEST_F(ReplanTriggerTest, AFailedQueryIsTriedAgainThoughTheSwitchesAreLateAndTheBudgetChanges) {
   Start();
   ASSERT_TRUE(Submit({.level = 2}).ok());

@@ -62,7 +62,7 @@ allocate::Decision Decide(allocate::Planner& planner, const Snapshot& base,
     if (!change.query || change.windows == 0) return false;
     const AllocatedQuery* running = FindQuery(plan, change.name);
     return (running != nullptr && !running->expires && running->last_window >= from) ||
-           base.catalog.failed.contains(change.name);
+           base.catalog.FailedForGood(change.name) != nullptr;
   };
   std::vector<Change> allowed;
   std::ranges::remove_copy_if(changes, std::back_inserter(allowed), usurps);
@@ -217,9 +217,21 @@ void NoteFirstVersions(const store::Catalog& before, store::Catalog& catalog) {
   }
 }
 
+// A failed version that was to end stays listed until something else covers its windows.
+void NoteSuccessor(const Verdict& verdict, store::Catalog& catalog) {
+  const auto failed = catalog.failed.find(verdict.name);
+  if (failed == catalog.failed.end()) return;
+  Window& last = failed->second.last_window;
+  if (last == kNever) {
+    catalog.failed.erase(failed);
+  } else if (verdict.kind != Verdict::Kind::kUnchanged) {
+    last = std::min(last, verdict.first_window - 1);
+  }
+}
+
 void NoteVerdicts(const std::vector<Verdict>& verdicts, const Caller& by, store::Catalog& catalog) {
   for (const Verdict& verdict : verdicts) {
-    if (verdict.kind != Verdict::Kind::kRefused) catalog.failed.erase(verdict.name);
+    if (verdict.kind != Verdict::Kind::kRefused) NoteSuccessor(verdict, catalog);
     if (Installs(verdict)) catalog.authors[verdict.name] = by.name;
   }
 }
@@ -249,6 +261,8 @@ store::Catalog NextCatalog(const Allocation& plan, const Snapshot& base,
   });
   NoteFirstVersions(base.catalog, catalog);
   catalog.failed = base.catalog.failed;
+  std::erase_if(catalog.failed,
+                [&](const auto& one) { return one.second.last_window < plan.from; });
   for (const store::Catalog::Query& query : catalog.queries) {
     if (const auto author = base.catalog.authors.find(query.name);
         author != base.catalog.authors.end())

@@ -64,7 +64,7 @@ void from_json(const nlohmann::json& json, Catalog::Query& query) {
            json.at("first_window"), json.at("last_window"), {std::max(json.value("period", 1), 1)}};
 }
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Catalog::Failed, version, text, why)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Catalog::Failed, version, text, why, last_window)
 
 void to_json(nlohmann::json& json, const Catalog& catalog) {
   json = {{"queries", catalog.queries},

@@ -24,12 +24,13 @@ struct Catalog {
     Period period;
     bool operator==(const Query&) const = default;
   };
-  // A standing query that this release could not compile or fit. It stays until it is replaced
-  // or removed.
+  // A query that this release could not compile or fit. It stays until it is replaced or removed,
+  // or would have ended.
   struct Failed {
     int64_t version = 1;
     std::string text;
     std::string why;
+    Window last_window = kNever;  // The queries may list a version that is to follow it.
     bool operator==(const Failed&) const = default;
   };
   std::vector<Query> queries;
@@ -42,6 +43,12 @@ struct Catalog {
   std::map<std::string, int64_t> first_versions;
   // Who last added each query. The first plan's have none, nor do those of an earlier release.
   std::map<std::string, std::string> authors;
+
+  // Null unless the name's newest version has failed, and was not to end.
+  const Failed* FailedForGood(const std::string& name) const {
+    const auto found = failed.find(name);
+    return found != failed.end() && found->second.last_window == kNever ? &found->second : nullptr;
+  }
 };
 
 std::string FormatCatalog(const Catalog& catalog);

@@ -210,7 +210,7 @@ void Archiver::Write(store::Txn txn) {
 void Archiver::Save(Segment segment) {
   unsaved_ = segment;
   archive_.Add(std::move(segment), [this](const absl::Status& saved, bool held) {
-    saved_ = saved;
+    if (!saved.ok()) saved_ = saved;  // Only a flush shows that no earlier segment waits.
     if (held) unsaved_.reset();
     StepUnlessFailed(held ? absl::OkStatus() : saved);
   });

@@ -13,6 +13,21 @@ class DiskOfThreeSegments : public MemoryDisk {
   }
 };
 
+// It refuses the first segment, and takes all the later ones.
+class DiskForSmallSegments : public MemoryDisk {
+ public:
+  absl::Status Write(const std::string& name, std::string_view bytes) override {
+    if (too_large_.empty() && name.ends_with(kSegmentSuffix)) too_large_ = name;
+    full = !has_room && name == too_large_;
+    return MemoryDisk::Write(name, bytes);
+  }
+
+  bool has_room = false;
+
+ private:
+  std::string too_large_;
+};
+
 using SmallDiskTest = ArchivesTest;
 
 TEST_F(SmallDiskTest, KnownBugNewResultsAreStillArchived) {
@@ -23,6 +38,20 @@ TEST_F(SmallDiskTest, KnownBugNewResultsAreStillArchived) {
   ASSERT_FALSE(Node().archiver().standing().disk_failing);
   Play(40);
   KNOWN_BUG(EXPECT_FALSE(Node().archiver().standing().disk_failing));
+}
+
+TEST_F(SmallDiskTest, ARefusedSegmentIsWrittenOnceThereIsRoomThoughALaterOneFitted) {
+  for (auto& disk : disks_) disk = std::make_shared<DiskForSmallSegments>();
+  Start();
+  Play(45);
+  ASSERT_FALSE(DiskOf(0).files.empty());
+  ASSERT_FALSE(Node().archive().InMemory().empty());
+  EXPECT_TRUE(Node().archiver().standing().disk_failing);
+  for (auto& disk : disks_) static_cast<DiskForSmallSegments&>(*disk).has_room = true;
+  Play(3);
+  EXPECT_TRUE(Node().archive().InMemory().empty());
+  EXPECT_FALSE(Node().archiver().standing().disk_failing);
+  ExpectWholeAt(0);
 }
 
 }  // namespace

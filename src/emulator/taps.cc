@@ -6,6 +6,7 @@
 
 #include "emulator/prefix_row.h"
 #include "program/key.h"
+#include "program/sighted_focus.h"
 
 namespace needlepoint::emulator {
 namespace {
@@ -168,14 +169,30 @@ int64_t Taps::WriteSkips(int64_t writes) {
   return written;
 }
 
+bool Taps::Counts(const Tap& tap, Words key) const {
+  return std::ranges::any_of(tap.views, [&](const program::View* view) {
+    const TableLayout& table = layout_->tables[view->table];
+    return key.size() == table.key_words && table.RegionFor(*view, key) != program::kNoRegion;
+  });
+}
+
+// A preview's keys take turns with those that a run has asked for in this window, so a new flood
+// gets pins even where there are too few, and the largest keys keep theirs.
 void Taps::Wish(Tap& tap, std::span<const program::Focus* const> foci) {
   std::vector<Words> asked;
+  std::vector<Words> sighted;
   std::vector<ZoomWords> zooms;
   for (const program::Focus* focus : foci) {
-    asked.insert(asked.end(), focus->pins.begin(), focus->pins.end());
+    if (program::IsSighted(*focus)) {
+      std::ranges::copy_if(focus->pins, std::back_inserter(sighted),
+                           [&](Words key) { return Counts(tap, key); });
+    } else {
+      asked.insert(asked.end(), focus->pins.begin(), focus->pins.end());
+    }
     std::ranges::transform(focus->zooms, std::back_inserter(zooms), WordsOfZoom);
   }
-  const bool has_pins = tap.pins.Promote(asked, age_, tap.quota, numbers_);
+  bool has_pins = tap.pins.Promote(asked, age_, tap.quota, numbers_);
+  has_pins |= tap.pins.Interleave(sighted, age_, tap.quota, numbers_);
   asked.assign(zooms.begin(), zooms.end());
   const bool has_zooms = tap.zooms.Promote(asked, age_, tap.quota, numbers_);
   has_unwritten_ |= has_pins || has_zooms;

@@ -83,6 +83,7 @@ class Taps {
   };
 
   void Wish(Tap& tap, std::span<const program::Focus* const> foci);  // The first goes in front.
+  bool Counts(const Tap& tap, Words key) const;
   void MarkStale(const Tap& tap);
   void WantSkips(Tap& tap, std::vector<program::Key> elements) const;
   int64_t WriteSkips(int64_t writes);

@@ -32,6 +32,19 @@ bool WishList::Promote(std::span<const Words> asked, uint32_t now, size_t quota,
   return true;
 }
 
+bool WishList::Interleave(std::span<const Words> asked, uint32_t now, size_t quota,
+                          KeyNumbers& places) {
+  std::vector<Words> turns;
+  places.Reset(words_, asked.size());
+  size_t rank = 0;
+  for (const Words key : asked) {
+    if (key.size() != words_ || !places.Add(key)) continue;
+    if (rank < size() && marks_[rank].asked_at == now) turns.push_back(KeyAt(rank++));
+    turns.push_back(key);
+  }
+  return Promote(turns, now, quota, places);
+}
+
 bool WishList::CutTo(size_t most) {
   if (size() <= most) return false;
   marks_.resize(most);

@@ -30,6 +30,9 @@ class WishList {
   // were. `places` is scratch.
   bool Promote(std::span<const Words> asked, uint32_t now, size_t quota, KeyNumbers& places);
 
+  // The same, but they take turns with the keys that were promoted `now`, which lead.
+  bool Interleave(std::span<const Words> asked, uint32_t now, size_t quota, KeyNumbers& places);
+
   // These two return whether any key went.
   bool CutTo(size_t most);
   bool EraseIf(const auto& goes) {

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "program/key.h"
+#include "program/sighted_focus.h"
 
 namespace needlepoint::fetch {
 namespace {
@@ -70,7 +71,7 @@ std::vector<program::Focus> Lookout::Focus() const {
     }
     const std::vector<program::Operand>& from = program_.tables[watch.view->table].keys;
     for (const auto& [view, operands] : watch.targets) {
-      program::Focus& focus = all.emplace_back(program::Focus{.tap = view->tap});
+      program::Focus& focus = all.emplace_back(program::SightedFocus(view->tap));
       for (const program::Key& key : watch.look.known) {
         if (auto own = program::ConvertKey(from, key, program_.tables[view->table].keys, operands))
           focus.pins.push_back(*std::move(own));

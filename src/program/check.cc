@@ -208,13 +208,13 @@ absl::Status CheckStage(const StageUsage& stage, const SwitchLimits& limits) {
 }
 
 ProgramUsage UsageOf(const Program& program, const SwitchLimits& limits) {
-  return UsageOf(program, NeedsOf(program, limits), limits);
+  return UsageOf(program, SeatedNeedsOf(program, limits), limits);
 }
 
 absl::Status Check(const Program& program, const SwitchLimits& limits, Nanos window_length) {
   NP_RETURN_IF_ERROR(CheckForm(program));
   NP_RETURN_IF_ERROR(CheckRouteActions(program));
-  const ProgramNeeds needs = NeedsOf(program, limits);
+  const ProgramNeeds needs = SeatedNeedsOf(program, limits);
   NP_RETURN_IF_ERROR(CheckSeats(program, needs, limits));
   NP_RETURN_IF_ERROR(CheckZoomRows(program, limits));
   const ProgramUsage usage = UsageOf(program, needs, limits);

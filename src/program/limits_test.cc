@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "emulator/test_programs.h"
 
 namespace needlepoint::program {
@@ -204,6 +205,28 @@ TEST(CheckTest, ACounterMustFitACell) {
   const auto program = emulator::Placed(emulator::ProgramOf({emulator::CountBy({})}));
   EXPECT_EQ(Check(*program, {.cell_bits = 32}, kSecond), absl::OkStatus());
   EXPECT_THAT(Check(*program, {.cell_bits = 31}, kSecond), IsOver("cell_bits"));
+}
+
+TEST(CheckTest, ASwitchWithLargerStagesRunsArraysThatWereCutForSmallerOnes) {
+  const SwitchLimits assumed{.register_bits_per_stage = 100'000};
+  const auto program = emulator::Placed(Sample(), assumed);
+  const ProgramUsage usage = UsageOf(*program, assumed);
+  for (const int64_t bits : {100'001, 150'000, 400'000, 8'000'000}) {
+    const SwitchLimits larger{.register_bits_per_stage = bits};
+    ASSERT_EQ(Check(*program, larger, kSecond), absl::OkStatus()) << bits;
+    EXPECT_TRUE(std::ranges::equal(UsageOf(*program, larger).stages, usage.stages, {},
+                                   &StageUsage::register_bits, &StageUsage::register_bits));
+  }
+}
+
+TEST(CheckTest, KnownBugASwitchWithWiderCellsRunsAProgramForNarrowerOnes) {
+  int refusals = 0;
+  for (const int64_t assumed : {48, 64, 96}) {
+    const auto program = emulator::Placed(Sample(), {.cell_bits = assumed});
+    for (const int64_t wider : {128, 256})
+      refusals += Check(*program, {.cell_bits = wider}, kSecond).ok() ? 0 : 1;
+  }
+  KNOWN_BUG(EXPECT_EQ(refusals, 0));
 }
 
 TEST(CheckTest, AStepReadsOnlyWhatEarlierStagesWrote) {

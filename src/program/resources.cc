@@ -7,6 +7,7 @@
 #include <bit>
 #include <map>
 #include <numeric>
+#include <ranges>
 #include <set>
 #include <span>
 
@@ -495,6 +496,27 @@ ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits) {
       own.lookups.push_back({.exact_entries = pins});
     }
     if (HasMeter(table) && !limits.meter_takes_unit) own.lookups.push_back({.is_meter = true});
+  }
+  return needs;
+}
+
+// Larger stages never cut an array into more parts, so the number of seats tells the cut.
+ProgramNeeds SeatedNeedsOf(const Program& program, const SwitchLimits& limits) {
+  ProgramNeeds needs = NeedsOf(program, limits);
+  for (size_t t = 0; t < program.tables.size(); ++t) {
+    const Table& table = program.tables[t];
+    TableNeeds& own = needs.tables[t];
+    const int64_t seated = std::ssize(table.seats) - std::ssize(own.lookups);
+    if (seated <= std::ssize(own.arrays)) continue;
+    const auto cut_for = [&](int64_t stage_bits) {
+      SwitchLimits smaller = limits;
+      smaller.register_bits_per_stage = stage_bits;
+      return ArraysOf(table, smaller);
+    };
+    const auto sizes = std::views::iota(int64_t{0}, limits.register_bits_per_stage);
+    const auto bits = std::ranges::partition_point(
+        sizes, [&](int64_t size) { return std::ssize(cut_for(size)) > seated; });
+    if (bits != sizes.end()) own.arrays = cut_for(*bits);
   }
   return needs;
 }

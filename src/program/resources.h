@@ -34,6 +34,10 @@ struct ProgramNeeds {
 // Needs a well-formed program.
 ProgramNeeds NeedsOf(const Program& program, const SwitchLimits& limits);
 
+// The same for a program with seats. Its arrays are cut as whoever seated them did, who may have
+// assumed other stages than these.
+ProgramNeeds SeatedNeedsOf(const Program& program, const SwitchLimits& limits);
+
 // The stage in which a table that has seats matches packets and finds their regions.
 inline int64_t MatchStage(const Table& table, const TableNeeds& needs) {
   return table.seats[needs.arrays.size()].stage;

@@ -101,7 +101,7 @@ class RowSeater {
       : program_(program),
         limits_(limits),
         wanted_(std::exchange(program.zoom, {})),
-        needs_(NeedsOf(program, limits)),
+        needs_(SeatedNeedsOf(program, limits)),
         stages_(UsageOf(program, limits).stages) {
     stages_.resize(limits.stages);
   }
@@ -339,7 +339,7 @@ void SeatZoomRows(Program& program, const SwitchLimits& limits) {
 
 absl::Status CheckZoomRows(const Program& program, const SwitchLimits& limits) {
   if (program.zoom.IsEmpty()) return CheckHostRows(program, {});
-  const ProgramNeeds needs = NeedsOf(program, limits);
+  const ProgramNeeds needs = SeatedNeedsOf(program, limits);
   NP_RETURN_IF_ERROR(CheckPrefixRows(program, needs));
   NP_RETURN_IF_ERROR(CheckHostRows(program, needs));
   std::set<std::pair<uint16_t, uint16_t>> taken;

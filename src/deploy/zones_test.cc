@@ -104,6 +104,17 @@ TEST_F(ZonesTest, AStreamNodeWithoutOneMayBeInAny) {
   const int64_t before = MostReserved();
   members_.streams[1].zone.clear();
   EXPECT_THAT(Fatal(before), ElementsAre(HasSubstr("zone a")));
+}
+
+TEST_F(ZonesTest, WhileNodesAreGivenThemOneByOneAdmissionHasAllTheRoomThatItWillHave) {
+  cluster_.config.spare_zone = true;
+  const int64_t in_the_end = MostReserved();
+  const std::vector<plan::Member> zoned = members_.streams;
+  for (plan::Member& node : members_.streams) node.zone.clear();
+  for (size_t id = 0; id < zoned.size(); ++id) {
+    EXPECT_GE(MostReserved(), in_the_end) << id;
+    members_.streams[id] = zoned[id];
+  }
   EXPECT_THAT(Fatal(MostReserved()), ElementsAre());
 }
 

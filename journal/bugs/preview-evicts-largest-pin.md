@@ -11,6 +11,7 @@
 A preview's focus is marked by `adds_skips` without skips, which a switch of 0.8.0 ignores. A new field would have changed the format in which a switch hands its pins to its next process.
 
 **Cost.** Where the run wants every pin and a flood has more victims than half of them, the rest are pinned one window later.
+On `small-surge`, seed 101, 97.5% of results are exact before and after, and 75.5% of attack rows are named, for 75.6%. Twelve windows of `small-storm` at 300,000 packets a second are all exact with both.
 
 **Still open.** A smaller key from a preview can still displace one in the lower half of the run's list. Merging by size needs sizes in both lists.
 

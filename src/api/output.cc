@@ -81,7 +81,7 @@ void Output::Start() {
     if (cursor_.overtaken())
       NoteLoss(std::string(kRefusedEvent) + ": a planner of an earlier release has led since");
     // A new output starts with what the store holds, and not with months of history.
-    Subscribe({.position = *position, .older = *position ? &node_.archive() : nullptr});
+    Subscribe({.position = *position, .older = *position ? &node_.borrower() : nullptr});
   });
 }
 
@@ -100,7 +100,8 @@ void Output::Subscribe(Subscription::Options options) {
     }
     saved_ = (*subscription)->position();
     if (!options.position) cursor_.Advance(saved_, 0);
-    if (options.older == nullptr) return Subscribe({.position = saved_, .older = &node_.archive()});
+    if (options.older == nullptr)
+      return Subscribe({.position = saved_, .older = &node_.borrower()});
     subscription_ = *std::move(subscription);
     Refresh(/*is_first=*/true);
   };
@@ -109,6 +110,7 @@ void Output::Subscribe(Subscription::Options options) {
 
 void Output::Pump() {
   if (!node_.leadership().Leading() || cursor_.lost()) return Restart();
+  if (const std::optional<Position> lost = sink_->TakeRewind()) return Rewind(*lost);
   const Nanos now = net::SteadyNow();
   ChooseLines();
   if (sink_->IsMisledByRepeats() && !node_.leadership().SurelyLeading()) {
@@ -126,6 +128,18 @@ void Output::Pump() {
   if (sink_->MayHang()) After(kHarmlessFailure, &Output::NoteHang);
   sink_->Send(chosen_.empty() ? pending_ : chosen_,
               [this, now](const Sink::Outcome& outcome) { Sent(outcome, now); });
+}
+
+// A discard may have lowered the cursor's windows since.
+void Output::Rewind(const Position& to) {
+  saved_ = delivery::BeforeBoth(to, saved_);
+  spdlog::warn("{} has lost rows that it took, so it gets those from window {} on again",
+               sink_->Name(), saved_.Oldest());
+  cursor_.SetMemory(sink_->Memory());
+  cursor_.Advance(saved_, 0);
+  subscription_.reset();
+  pending_.clear();
+  Subscribe({.position = saved_, .older = &node_.borrower()});
 }
 
 void Output::ChooseLines() {

@@ -28,6 +28,7 @@ class Output {
  private:
   void Subscribe(delivery::Subscription::Options options);
   void Pump();
+  void Rewind(const delivery::Position& to);
   void ReadPage();
   void Refresh(bool is_first);
   void Repost();

@@ -73,6 +73,12 @@ absl::Status PostgresConnection::Run(const char* sql, const std::vector<std::str
   return status;
 }
 
+absl::StatusOr<std::optional<std::string>> PostgresConnection::Ask(
+    const char* sql, const std::vector<std::string>& parameters) {
+  NP_RETURN_IF_ERROR(Run(sql, parameters));
+  return answer_;
+}
+
 absl::Status PostgresConnection::AwaitResults() {
   PGconn* connection = connection_.get();
   const Nanos deadline = net::SteadyNow() + kStatementPatience;
@@ -91,6 +97,8 @@ absl::Status PostgresConnection::AwaitResults() {
       if (state != nullptr && state == kInsufficientPrivilege)
         return absl::PermissionDeniedError(FirstLineOf(error).message());
       if (!error.empty()) return FirstLineOf(error);
+      answer_.reset();
+      if (PQntuples(result.get()) > 0) answer_ = PQgetvalue(result.get(), 0, 0);
     }
     pollfd socket{PQsocket(connection), static_cast<int16_t>(POLLIN | (unsent > 0 ? POLLOUT : 0))};
     poll(&socket, 1, kStopCheckMilliseconds);

@@ -3,8 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include <boost/asio/post.hpp>
+#include <nlohmann/json.hpp>
 
 #include "api/postgres_rows.h"
+#include "net/trace_clock.h"
 
 namespace needlepoint::api {
 namespace {
@@ -29,18 +31,36 @@ SELECT e ->> 'id', (e ->> 'window')::bigint, e ->> 'event', e ->> 'query',
   e -> 'early' IS NOT NULL, e
 FROM jsonb_array_elements($1::jsonb) e ON CONFLICT DO NOTHING)";
 
+WriteMarks::RowKey RowKeyOf(const std::string& line) {
+  const auto event = nlohmann::json::parse(line, nullptr, /*allow_exceptions=*/false);
+  if (!event.is_object()) return {"", "0", ""};
+  return {event.value("id", ""), std::to_string(event.value("window", Window{0})),
+          event.value("event", "")};
+}
+
 }  // namespace
 
-std::string PostgresEventSink::Memory() const { return was_allowed_ ? "allowed" : ""; }
+std::string PostgresEventSink::Memory() const {
+  return was_allowed_ ? written_.marks().ToString() : "";
+}
+
+void PostgresEventSink::Recall(const std::string& memory) {
+  was_allowed_ |= !memory.empty();
+  written_.Recall(memory);
+}
 
 void PostgresEventSink::Send(const Lines& lines, std::function<void(Outcome)> done) {
   std::string events;
   size_t count = 0;
   while (count < std::min(lines.size(), kMaxBatchEvents) && events.size() < kMaxBatchBytes)
     events += lines[count++].line() + ',';
-  Write(std::move(events), [count, done = std::move(done)](const absl::Status& failure) {
-    done({.finished = failure.ok() ? count : 0, .failure = failure});
-  });
+  Write(std::move(events),
+        [this, count, done = std::move(done), first = lines[0].after,
+         last_row = RowKeyOf(lines[count - 1].line())](const absl::Status& failure) {
+          if (!failure.ok() || written_.marks().IsRewindDue()) return done({.failure = failure});
+          if (was_allowed_) written_.marks().Note(first, last_row, net::WallNow());
+          done({.finished = count});
+        });
 }
 
 // This creates the table. While no event waits, the output of results reports a database that is
@@ -64,10 +84,13 @@ void PostgresEventSink::Write(std::string events, std::function<void(absl::Statu
 }
 
 absl::Status PostgresEventSink::Insert(std::string events) {
-  if (!connection_.is_open()) {
+  const bool is_new = !connection_.is_open();
+  if (is_new) {
     NP_RETURN_IF_ERROR(connection_.Open());
     NP_RETURN_IF_ERROR(connection_.Run(kCreateEventsSql));
   }
+  NP_RETURN_IF_ERROR(written_.Check(connection_, is_new));
+  if (written_.marks().IsRewindDue()) return absl::OkStatus();
   return connection_.Run(kInsertEventsSql, {ArrayForPostgres(std::move(events))});
 }
 

@@ -3,7 +3,7 @@
 
 #include <boost/asio/thread_pool.hpp>
 
-#include "api/postgres_connection.h"
+#include "api/postgres_marks.h"
 #include "api/sink.h"
 #include "net/socket.h"
 
@@ -18,7 +18,8 @@ class PostgresEventSink : public Sink {
   std::string Name() const override { return "The output of alerts to PostgreSQL"; }
   bool MayHang() const override { return true; }
   std::string Memory() const override;
-  void Recall(const std::string& memory) override { was_allowed_ |= !memory.empty(); }
+  void Recall(const std::string& memory) override;
+  std::optional<delivery::Position> TakeRewind() override { return written_.marks().TakeRewind(); }
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
 
@@ -30,6 +31,9 @@ class PostgresEventSink : public Sink {
   net::asio::io_context& io_;
   bool was_allowed_ = false;  // Ever, under any leader.
   bool was_denied_ = false;
+  PostgresMarks written_{
+      "needlepoint_events",
+      "SELECT 1 FROM needlepoint_events WHERE id = $1 AND window_number = $2 AND event = $3"};
   std::stop_source stop_;
   PostgresConnection connection_;
   net::asio::thread_pool thread_{1};  // Last, so that it ends first.

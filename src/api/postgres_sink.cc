@@ -2,9 +2,11 @@
 
 #include <boost/asio/post.hpp>
 
+#include "api/access_control.h"
 #include "api/limits.h"
 #include "api/postgres_rows.h"
 #include "delivery/output_cursor.h"
+#include "net/trace_clock.h"
 #include "store/keys.h"
 
 namespace needlepoint::api {
@@ -20,15 +22,20 @@ constexpr Window kLiveWindows = kDeadlineWindows + 1;
 void PostgresSink::Send(const Lines& lines, std::function<void(Outcome)> done) {
   Results results;
   size_t bytes = 0;
+  WriteMarks::RowKey last_row;
   for (const delivery::Delivery& line : lines) {
+    if (!IsInspectionsResult(line.line()))
+      last_row = {std::to_string(line.record->window), line.record->query};
     results.push_back(line.record);
     bytes += line.line().size();
     if (results.size() == kMaxBatchEvents || bytes >= kMaxBatchBytes) break;
   }
   const Outcome taken{.finished = results.size(),
                       .pause = bytes < kSmallBatchBytes ? kGatheringTime : 0};
-  Write(std::move(results), [=](const absl::Status& failure) {
-    done(failure.ok() ? taken : Outcome{.failure = failure});
+  Write(std::move(results), [=, this, first = lines[0].after](const absl::Status& failure) {
+    if (!failure.ok() || written_.marks().IsRewindDue()) return done({.failure = failure});
+    if (!last_row.empty()) written_.marks().Note(first, last_row, net::WallNow());
+    done(taken);
   });
 }
 
@@ -80,7 +87,8 @@ absl::Status PostgresSink::Insert(const Results& results, std::optional<Future> 
         kDiscardSql, {std::to_string(first), last, std::to_string(before),
                       fmt::format("{}e-9", window_length_), ahead ? std::to_string(*ahead) : ""});
   };
-  if (!connection_.is_open()) {
+  const bool is_new = !connection_.is_open();
+  if (is_new) {
     NP_RETURN_IF_ERROR(connection_.Open());
     NP_RETURN_IF_ERROR(connection_.Run(kCreateTablesSql));
     for (const store::Entry& discard : *discards_) {
@@ -89,6 +97,8 @@ absl::Status PostgresSink::Insert(const Results& results, std::optional<Future> 
       NP_RETURN_IF_ERROR(remove(first->window, discard.value, discard.modified, std::nullopt));
     }
   }
+  NP_RETURN_IF_ERROR(written_.Check(connection_, is_new));
+  if (written_.marks().IsRewindDue()) return absl::OkStatus();
   if (future) {
     const absl::Status removed =
         remove(future->first, std::to_string(kNever), INT64_MAX, future->ahead);

@@ -4,7 +4,7 @@
 #include <atomic>
 #include <boost/asio/thread_pool.hpp>
 
-#include "api/postgres_connection.h"
+#include "api/postgres_marks.h"
 #include "api/sink.h"
 #include "net/socket.h"
 
@@ -22,6 +22,9 @@ class PostgresSink : public Sink {
 
   std::string Name() const override { return "The output to PostgreSQL"; }
   bool MayHang() const override { return true; }
+  std::string Memory() const override { return written_.marks().ToString(); }
+  void Recall(const std::string& memory) override { written_.Recall(memory); }
+  std::optional<delivery::Position> TakeRewind() override { return written_.marks().TakeRewind(); }
   void Send(const Lines& lines, std::function<void(Outcome)> done) override;
   void Refresh(bool is_first, std::function<void(absl::Status)> done) override;
 
@@ -47,6 +50,9 @@ class PostgresSink : public Sink {
   std::optional<std::vector<store::Entry>> discards_;
   store::Revision epoch_began_ = 0;
   std::atomic<bool> may_hold_future_ = false;
+  PostgresMarks written_{
+      "needlepoint_results",
+      "SELECT 1 FROM needlepoint_results WHERE window_number = $1 AND query = $2"};
   std::stop_source stop_;
   PostgresConnection connection_;
   net::asio::thread_pool thread_{1};  // Last, so that it ends first.

@@ -33,6 +33,10 @@ class Sink {
   virtual std::string Memory() const { return ""; }
   virtual void Recall(const std::string& /*memory*/) {}
 
+  // After a call that found the receiver to have lost lines that it took: a position before those.
+  // The sink sends nothing until this is taken.
+  virtual std::optional<delivery::Position> TakeRewind() { return std::nullopt; }
+
   // That the next call would send.
   virtual size_t MostLines() const { return kMaxBatchEvents; }
 

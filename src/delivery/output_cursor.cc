@@ -34,7 +34,13 @@ std::string ProgressOf(Position position) {
   return position.ToString();
 }
 
-// Readers in the middle of different passes have no order, so it is between two passes.
+bool IsNoEnd(const RefusedEvent& refused) {
+  const auto event = nlohmann::json::parse(refused.line, nullptr, /*allow_exceptions=*/false);
+  return !event.contains("event") || event["event"] != "end";
+}
+
+}  // namespace
+
 Position BeforeBoth(const Position& a, const Position& b) {
   const store::Revision done = std::min(a.done, b.done);
   return {.low = std::min(a.Oldest(), b.Oldest()),
@@ -42,13 +48,6 @@ Position BeforeBoth(const Position& a, const Position& b) {
           .through = done,
           .from = std::min(a.from, b.from)};
 }
-
-bool IsNoEnd(const RefusedEvent& refused) {
-  const auto event = nlohmann::json::parse(refused.line, nullptr, /*allow_exceptions=*/false);
-  return !event.contains("event") || event["event"] != "end";
-}
-
-}  // namespace
 
 // URLs often hold secrets. The one database keeps its position through a new password or host.
 std::string Destination::Id() const {

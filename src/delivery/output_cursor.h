@@ -35,6 +35,9 @@ struct Destination {
   std::string url;
 };
 
+// Readers in the middle of different passes have no order, so it is between two passes.
+Position BeforeBoth(const Position& a, const Position& b);
+
 std::vector<Destination> DestinationsOf(const Config& config);
 store::KeyRange OutputCursors();
 store::KeyRange AllOutputNotes();

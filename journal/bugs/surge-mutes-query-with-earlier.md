@@ -10,4 +10,4 @@
 
 **Cost.** A lost or throttled window keeps the alert without a key open for as long as `earlier` reads it and it leaves keys undecided.
 
-**Tests.** `UnseenTest.SuspectsThatRestOnAThrottledPastStandInForNoKey`, and `Alerts.TellOfEachKeyThatStaysARowAndOfEachFlood` for the case with a missing switch.
+**Tests.** `UnseenTest.SuspectsThatRestOnAThrottledPastStandInForNoKey`. No test yet fails without the part for a missing switch.

@@ -29,8 +29,9 @@ std::optional<std::string> AlertJudge::Take(const Trial& trial, const query::Res
   const std::set<std::string> before = std::exchange(last_keys_, {});
   for (const Json& row : truth.rows()) {
     const std::string& key = *last_keys_.insert(truth.KeyOf(row).dump()).first;
-    const bool is_flooded = trial.flood && trial.flood->window == result.window &&
-                            key.find(FormatPrefix(trial.flood->victim)) != std::string::npos;
+    const bool is_flooded =
+        trial.flood && trial.flood->window == result.window &&
+        row["net.dst"] == query::FormatValue(trial.flood->victim, Type::kAddress);
     if (!is_flooded && !before.contains(key)) continue;
     ++keys_judged_;
     const auto own = alerts_.by_key.find(key);

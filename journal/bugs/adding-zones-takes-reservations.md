@@ -1,4 +1,4 @@
-# Giving a cluster zones cut its reservations to one node's budget
+# Giving a cluster zones cut its reservations to one node's budget (open)
 
 **Who found it.** The independent model tester `audit`.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Admission left room for the largest zone and for all nodes without one. After the first restart that was every node.
 
-**Fix.** In admission, a node without a zone counts as a zone of its own. The room that is left then only grows towards its final size, in any order of restarts. Counting even one such node with the largest zone would overshoot near the end.
+**A fix that was undone.** Admission counted a node without a zone as a zone of its own, and the tester's script passed. But admission then left no room for the loss of a zone together with such a node, which the manual promises and `ZonesTest.AStreamNodeWithoutOneMayBeInAny` asserts. The bug harmed no result and ends by itself, so it was the lesser one. Counting even one such node with the largest zone overshoots near the end.
+A cure could give all running nodes their zones in one plan, from the planner's file.
 
-**Cost.** Admission no longer leaves room for the loss of a zone together with a node that has none. `status` still assumes that loss, and exits with 1 if the reservations would not survive it. `ZonesTest.AStreamNodeWithoutOneMayBeInAny` lost its assertion about admission.
-
-**Test.** `ZonesTest.WhileNodesAreGivenThemOneByOneAdmissionHasAllTheRoomThatItWillHave`.
+**Test.** `ZonesTest.KnownBugWhileNodesAreGivenThemOneByOneAdmissionHasAllTheRoomThatItWillHave`.

@@ -14,13 +14,13 @@ std::vector<uint32_t> Serving(const std::vector<Member>& members, Window window)
   return ids;
 }
 
-// A node without a zone counts as a zone of its own. So while a cluster is given zones, host by
-// host, this never exceeds what it will be in the end, and no reservation is cut for nothing.
+// A node without a zone may be in any.
 int64_t MostStreamsInAZone(const Members& members) {
   std::map<std::string_view, int64_t> sizes;
-  int64_t most = 1;
+  int64_t most = 0;
   for (const uint32_t id : members.StreamsIn(kNever)) ++sizes[members.streams[id].zone];
-  for (const auto& [zone, size] : sizes) most = std::max(most, zone.empty() ? 1 : size);
+  const int64_t anywhere = sizes[""];
+  for (const auto& [zone, size] : sizes) most = std::max(most, zone.empty() ? 1 : size + anywhere);
   return most;
 }
 

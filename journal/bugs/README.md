@@ -22,6 +22,8 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [A limit of `10,000` in a table was read as 10](surplus-comma-shifts-cells.md)
 - [Ditto marks and some networks without lengths were misread](more-tables-misread.md)
 - [Ranges under unusual headings matched one address each](unmarked-ranges.md)
+- [After a restore, the past lacked a switch that had joined since the backup](restore-drops-switch-from-past.md)
+- [A silent line card's flood was ruled out](silent-line-card-clears-alert.md)
 
 ## Lost data
 
@@ -43,6 +45,9 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [Past 1,000 alerts, no event said who the other victims were](shared-alert-names-nobody.md)
 - [After a wide attack, a restore fired an ended alert again](restore-after-many-ends.md)
 - [The revised `held_connections` missed connections that opened in its window](held-connections-misses-slowloris.md)
+- [The example blocker gives a group's small victim another's rule](blocker-gives-victim-anothers-rule.md)
+- [A total by customer never alerted before the close](customer-totals-never-early.md)
+- [A sum by customer had no upper bound beside a router](usage-by-customer-unbounded.md)
 
 ## Stops and crashes
 
@@ -76,6 +81,9 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [Queries were refused though room was kept for them](kept-room-unused.md)
 - [Long queries held their room, and recovered slowly](long-queries-recover-slowly.md)
 - [A cluster with zones left no room for the loss of one](spare-zone-off.md)
+- [Giving a cluster zones cut its reservations to one node's budget](adding-zones-takes-reservations.md)
+- [A switch with larger stages refused the planners' programs](larger-switch-refuses-plans.md)
+- [The preview took the largest key's pin in every second window](preview-evicts-largest-pin.md)
 
 ## Security
 
@@ -103,6 +111,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [`status` did not warn of the running nodes' certificates](expiry-comes-unwarned.md)
 - [One deleted interface stopped the reading of all others](gone-interface-blinds-others.md)
 - [A table is refused if a row's prefix is part of another's range, and a retry's advice on sampling can differ](../fourth-independent-check.md#what-was-found)
+- [`status` and the log did not say why a switch was missing](status-lacks-the-cause.md)
 
 ## Seen once, with no cause found
 

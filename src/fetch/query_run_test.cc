@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/known_bug.h"
 #include "bounds/test_queries.h"
 #include "fetch/assemble.h"
 #include "fetch/testing/local_run.h"
@@ -144,6 +145,15 @@ TEST_F(RecountingTest, AKeyHasTheHighestOfTheCountsThatCannotBeAdded) {
     EXPECT_LE(std::get<int64_t>(result.rows[0][1]), 1'600);
     EXPECT_EQ(result.suspects.value().size(), 1);
   }
+}
+
+TEST_F(RecountingTest, KnownBugWithNoTimeToAskAgainAKeyOverItsThresholdIsASuspect) {
+  Install("filter n > 1000");
+  const query::Result result = ResultOf(200, 200, 200, /*has_time=*/false);
+  ASSERT_FALSE(result.affected.empty());
+  EXPECT_EQ(result.affected[0].switches, (std::vector<std::string>{"s3", "s4"}));
+  EXPECT_TRUE(result.rows.empty());
+  KNOWN_BUG(EXPECT_EQ(result.suspects.value().size(), 1));
 }
 
 TEST_F(RecountingTest, CopiesTakeNoKeyOverItsThreshold) {

@@ -115,6 +115,34 @@ TEST_F(NamedTunnelTest, ItsUsualPausesAreNoSilence) {
   EXPECT_TRUE(Doubts());
 }
 
+TEST_F(NamedTunnelTest, AnOutageIsNoUsualPauseUntilItComesInEachWindow) {
+  for (int i = 0; i < 5; ++i) {
+    Establish(1);
+    Send(1, 60, 0.2);
+    EXPECT_TRUE(Doubts()) << i;
+  }
+  for (int i = 0; i < 2; ++i) {
+    Send(1, 60, 0.2);
+    EXPECT_TRUE(Doubts());
+  }
+  Establish(1, 0.2);
+}
+
+TEST_F(NamedTunnelTest, ItsPausesAreKnownAgainSoonAfterARestart) {
+  Establish(1);
+  Restart();
+  Establish(1);
+  Send(1, 50, 0.5);
+  EXPECT_TRUE(Doubts());
+}
+
+TEST_F(NamedTunnelTest, OneThatStillSendsIsNotDismissed) {
+  Establish(1);
+  std::filesystem::remove_all(folder_);
+  Establish(1);
+  EXPECT_TRUE(Doubts());
+}
+
 TEST_F(NamedTunnelTest, AQuietOrOneOffSenderDegradesNothing) {
   for (int i = 0; i < 100; ++i) {
     if (i % 10 < 8) Send(1, 20);

@@ -39,17 +39,26 @@ bool SilentTunnels::Session::Take(const HeardTunnels::Heard& heard) {
   const bool is_steady = busy_windows == kWindowsOfHabit;
   bool was_silent = heard.frames == 0;
   usual_pause *= kPauseFade;
+  const double expected_pause = windows_to_learn > 0 ? HeardTunnels::kParts : usual_pause;
+  int64_t longest_pause = 0;
   for (int part = 0; part < HeardTunnels::kParts; ++part) {
     if ((heard.parts >> part & 1) == 0) {
-      was_silent |= static_cast<double>(++silence) > 2 * usual_pause + kPartsOfGrace;
+      was_silent |= static_cast<double>(++silence) > 2 * expected_pause + kPartsOfGrace;
       continue;
     }
     // The silence before its first window was no pause, and nor was an outage.
     if (busy_windows > 0 && silence < (is_steady ? 1 : 2) * int64_t{HeardTunnels::kParts})
-      usual_pause = std::max(usual_pause, static_cast<double>(silence));
+      longest_pause = std::max(longest_pause, silence);
     silence = 0;
   }
+  // Nor is a short outage, or it would hide the next.
+  broken_windows =
+      was_silent && heard.frames > 0 ? std::min(broken_windows + 1, kWindowsOfHabit) : 0;
+  const bool is_outage = static_cast<double>(longest_pause) > 2 * expected_pause + kPartsOfGrace;
+  if (!is_steady || !is_outage || broken_windows == kWindowsOfHabit)
+    usual_pause = std::max(usual_pause, static_cast<double>(longest_pause));
   if (heard.frames >= kFramesOfBusyWindow) {
+    windows_to_learn = std::max(windows_to_learn - 1, 0);
     busy_windows = std::min(busy_windows + 1, kWindowsOfHabit);
     quiet_windows = 0;
   } else if (!is_steady || (heard.frames > 0 && ++quiet_windows == kWindowsOfHabit)) {
@@ -69,7 +78,8 @@ SilentTunnels::SilentTunnels(std::filesystem::path folder) : folder_(std::move(f
     if (!sender || !absl::SimpleHexAtoi(name.second, &id)) continue;
     sessions_[id] = {.sender = *sender,
                      .busy_windows = kWindowsOfHabit,
-                     .usual_pause = HeardTunnels::kParts,
+                     .silence = HeardTunnels::kParts,
+                     .windows_to_learn = kWindowsOfHabit,
                      .file = file->path()};
   }
 }
@@ -92,15 +102,16 @@ std::vector<SilentTunnels::Silent> SilentTunnels::Find(const HeardTunnels& windo
   std::vector<Silent> silent;
   for (auto& [id, session] : sessions_) {
     const auto heard = window.sessions.find(id);
-    if (session.Take(heard != window.sessions.end() ? heard->second : HeardTunnels::Heard{})) {
-      std::error_code error;
-      if (!session.file.empty() && !std::filesystem::exists(session.file, error) && !error) {
-        session.busy_windows = 0;
-      } else {
-        silent.push_back({FormatAddress(session.sender), session.file});
-      }
+    const bool is_heard = heard != window.sessions.end();
+    const bool was_silent = session.Take(is_heard ? heard->second : HeardTunnels::Heard{});
+    std::error_code error;
+    if (!session.file.empty() && !std::filesystem::exists(session.file, error) && !error) {
+      session.file.clear();
+      if (!is_heard) session.busy_windows = 0;  // One that still sends gets its file again.
     }
     UpdateFile(id, session);
+    if (was_silent && session.busy_windows > 0)
+      silent.push_back({FormatAddress(session.sender), session.file});
   }
   std::erase_if(sessions_, [](const auto& one) { return one.second.busy_windows == 0; });
   return silent;

@@ -55,6 +55,8 @@ class SilentTunnels {
     int quiet_windows = 0;  // With a few frames, since the last busy one.
     int64_t silence = 0;    // These two are in parts of a window.
     double usual_pause = 0;
+    int broken_windows = 0;    // In a row, that had both frames and too long a silence.
+    int windows_to_learn = 0;  // After a restart, until its usual pause is known again.
     std::filesystem::path file;
   };
 

@@ -51,8 +51,11 @@ void CopyPoll::CompareWithin(Place place, const std::vector<PacketMark>& marks) 
       marks, [](const PacketMark& mark) { return mark.again == Again::kAtOnce && mark.is_unique; });
   const int routed = count(Again::kWithFewerHops);
   const int twice = routed + count(Again::kAtOnce);
-  if (twice == 0) return;
   const int all = static_cast<int>(marks.size());
+  // Copies that took a longer way look like retransmissions, but those are never nearly all.
+  const int again = twice + count(Again::kSoon) + count(Again::kWithMoreHops);
+  const int seen_twice = again > kWeightOfChance * (all - again) ? again : twice;
+  if (seen_twice == 0) return;
   const int otherwise = all - twice - count(Again::kNo);
   const int rose = count(Again::kWithMoreHops) + count(Again::kAtOnce);
   const bool only_routed =
@@ -60,8 +63,8 @@ void CopyPoll::CompareWithin(Place place, const std::vector<PacketMark>& marks) 
   // One such packet in each window may be a probe that is always the same.
   matches_[{place.first, place.second, place.first}].votes = {
       .copies = std::max(routed + (only_routed ? 0 : at_once) - 1, 0),
-      .seen_twice = twice - 1,
-      .seen_once = all - twice,
+      .seen_twice = seen_twice - 1,
+      .seen_once = all - seen_twice,
       .unlike = only_routed ? rose : otherwise};
 }
 

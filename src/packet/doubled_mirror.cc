@@ -5,6 +5,19 @@
 #include <algorithm>
 
 namespace needlepoint {
+namespace {
+
+// Packets that their senders repeat outvote the copies, though the mirror may double them too.
+bool MayHideCopies(const PacketMarks& sample) {
+  constexpr int64_t kFewestRepeated = 16;
+  return std::ranges::any_of(sample.by_port, [](const auto& port) {
+    const std::vector<PacketMark>& marks = port.second;
+    const int64_t often = std::ranges::count(marks, PacketMark::Again::kOften, &PacketMark::again);
+    return often >= kFewestRepeated;
+  });
+}
+
+}  // namespace
 
 CopyPoll DoubledMirror::PollOf(const TransitSample& sample) const {
   PacketMarks all = sample.Marks();
@@ -21,6 +34,7 @@ bool DoubledMirror::Close(const TransitSample& sample) {
   constexpr int64_t kLongestStay = 1 << 15;
   const std::vector<CopyWay> ways = evidence_.Add(PollOf(sample));
   if (ways.empty()) {
+    if (way_ && MayHideCopies(sample.Marks())) return false;
     way_.reset();
     if (++windows_without_ >= stays_for_) filter_.reset();
     return false;

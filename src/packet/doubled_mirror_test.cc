@@ -70,6 +70,8 @@ INSTANTIATE_TEST_SUITE_P(
     testing::Combine(testing::Values(std::vector<Copy>{{.hops_lost = 1}},
                                      std::vector<Copy>{{.delay = 20'000}},
                                      std::vector<Copy>{{.hops_lost = 1, .delay = -20'000}},
+                                     std::vector<Copy>{{.delay = 20 * kMillisecond}},
+                                     std::vector<Copy>{{1, 0, -20 * kMillisecond}},
                                      std::vector<Copy>{{1, 0, 200 * kMillisecond}},
                                      std::vector<Copy>{{.hops_lost = 1, .one_in = 5}},
                                      std::vector<Copy>{{.hops_lost = 1, .port = 1, .cut = 96}},
@@ -81,6 +83,29 @@ TEST_F(DoubledMirrorTest, AFloodOfEqualPacketsStillCountsOnce) {
   const std::vector<Copy> routed = {{.hops_lost = 1}};
   EXPECT_EQ(Pass(routed), std::nullopt);
   EXPECT_EQ(Pass(routed, false, /*flood=*/true), kPackets - 1);
+}
+
+TEST_F(DoubledMirrorTest, AFloodOfRepeatedPacketsEndsNoFinding) {
+  EXPECT_EQ(Pass({{}}), std::nullopt);
+  for (int window = 0; window < 100; ++window) {
+    TransitSample sample(window, {}, mirror_.filter());
+    for (uint32_t i = 0; i < kPackets; ++i)
+      sample.Add(i / 2 * kMillisecond, FrameOf(NumberedPacket(2 + i / 2 % 300, false).Bytes()));
+    EXPECT_FALSE(mirror_.Close(sample));
+    ASSERT_NE(mirror_.Problem(), std::nullopt) << window;
+  }
+  for (int i = 0; i < 20; ++i) Pass({});
+  EXPECT_EQ(mirror_.filter(), nullptr);
+}
+
+TEST_F(DoubledMirrorTest, KnownBugCopiesOfHalfOfAPortsIpv6DatagramsAreFound) {
+  TransitSample sample(1, {});
+  for (uint32_t i = 0; i < kPackets; ++i) {
+    TestPacket packet = NumberedPacket(2 + 2 * i / 3, true);
+    packet.protocol = kProtoUdp;
+    sample.Add(i * kMillisecond, FrameOf(packet.Bytes()));
+  }
+  KNOWN_BUG(EXPECT_TRUE(mirror_.Close(sample)));
 }
 
 TEST_F(DoubledMirrorTest, CopiesThatComeAndGoCostFewerAndFewerWindows) {

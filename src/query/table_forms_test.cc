@@ -119,6 +119,25 @@ TEST(TableForms, TheNarrowerOfTwoRangesThatOverlapInPartWins) {
   }
 }
 
+TEST(TableForms, TheNarrowerRangeWinsOnlyAmongRowsWithTheSameOtherKeys) {
+  const auto by_both = [](const std::string& rows) {
+    return Must(ParseTable("t.csv", "net,port,who\n" + rows, {"net", "port"})).table;
+  };
+  const TableRef table =
+      by_both("1.0.0.6-1.0.0.23,53,a\n1.0.0.6-1.0.0.23,80,b\n1.0.0.0-1.0.0.7,53,c\n");
+  const TableRef plain = by_both(
+      "1.0.0.8/29,53,a\n1.0.0.16/29,53,a\n1.0.0.6/31,80,b\n1.0.0.8/29,80,b\n1.0.0.16/29,80,b\n"
+      "1.0.0.0/29,53,c\n");
+  ASSERT_EQ(table->size(), plain->size());
+  for (size_t row = 0; row < table->size(); ++row) {
+    for (const size_t column : {0, 1, 2}) EXPECT_EQ(table->At(column, row), plain->At(column, row));
+  }
+}
+
+TEST(TableForms, KnownBugEquallyWideRangesThatOverlapInPartAreRefused) {
+  KNOWN_BUG(EXPECT_NE(FaultOf("net,who\n1.0.0.0-1.0.0.7,a\n1.0.0.4-1.0.0.11,b\n"), ""));
+}
+
 TEST(TableForms, ABadRangeIsRefusedWithItsLine) {
   for (const char* csv : {"net\n1.0.0.9-1.0.0.1\n", "net\n1.0.0.1-::9\n", "first,last\n1.0.0.1\n",
                           "first,last\n16777216,16777471\n", "first,last\n1.0.0.0/24,1.0.1.0\n"})

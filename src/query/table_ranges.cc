@@ -66,10 +66,11 @@ class RangeExpander {
     for (const size_t place : places_) {
       NP_ASSIGN_OR_RETURN(const std::optional<Range> range, RangeAt(place, line, cells));
       if (!range) continue;
-      if (places_.size() == 1 && narrowest_.empty()) NP_RETURN_IF_ERROR(FindNarrowest());
+      if (narrowest_.empty()) NP_RETURN_IF_ERROR(FindNarrowest(place));
+      const size_t others = HashOfOtherKeys(place, cells);
       std::vector<std::string> row(cells.begin(), cells.end());
       for (const Prefix& prefix : range->Prefixes()) {
-        if (IsOfNarrowerRow(prefix, range->Width())) continue;
+        if (IsOfNarrowerRow(others, prefix, range->Width())) continue;
         row[place] = FormatPrefix(prefix);
         NP_RETURN_IF_ERROR(take_(line, row));
       }
@@ -101,28 +102,38 @@ class RangeExpander {
     return Range{*first, *last};
   }
 
+  // Rows overlap only if their other keys are equal.
+  size_t HashOfOtherKeys(size_t place, std::span<const std::string> cells) const {
+    size_t hash = place;
+    for (const size_t other : places_) {
+      if (other != place && other < cells.size()) hash = absl::HashOf(hash, cells[other]);
+    }
+    return hash;
+  }
+
   // Public lists have ranges that overlap, and there the narrower row wins, wherever it is in the
   // file. A clash of two that are equally wide is left for the table to refuse.
-  bool IsOfNarrowerRow(const Prefix& prefix, absl::uint128 width) const {
+  bool IsOfNarrowerRow(size_t others, const Prefix& prefix, absl::uint128 width) const {
     absl::uint128 size = 1;
     for (int length = prefix.MaxLength(); length > 0 && size <= width; --length, size <<= 1) {
       if (length > prefix.length) continue;
-      const auto rival = narrowest_.find(prefix.Truncated(length));
+      const auto rival = narrowest_.find(std::pair(others, prefix.Truncated(length)));
       if (rival != narrowest_.end() && rival->second < width) return true;
     }
     return false;
   }
 
-  absl::Status FindNarrowest() {
-    const size_t place = places_[0];
+  absl::Status FindNarrowest(size_t place) {
     const auto see = [&](uint32_t line, std::span<const std::string> cells) -> absl::Status {
       NP_ASSIGN_OR_RETURN(std::optional<Range> range, RangeAt(place, line, cells));
       const auto own = range || place >= cells.size() ? std::nullopt : ParsePrefix(cells[place]);
       if (own) range = {*own, LastAddressOf(*own)};
+      const size_t others = HashOfOtherKeys(place, cells);
       for (const Prefix& prefix : own     ? std::vector{*own}
                                   : range ? range->Prefixes()
                                           : std::vector<Prefix>()) {
-        absl::uint128& width = narrowest_.try_emplace(prefix, range->Width()).first->second;
+        absl::uint128& width =
+            narrowest_.try_emplace({others, prefix}, range->Width()).first->second;
         width = std::min(width, range->Width());
       }
       if (narrowest_.size() <= kMaxTableRows) return absl::OkStatus();
@@ -136,7 +147,8 @@ class RangeExpander {
   ReadAllRows read_all_;
   TakeCsvRow take_;
   std::vector<size_t> places_;
-  absl::flat_hash_map<Prefix, absl::uint128> narrowest_;  // The width of each prefix's row.
+  // The width of each prefix's row, by the hash of its other keys.
+  absl::flat_hash_map<std::pair<size_t, Prefix>, absl::uint128> narrowest_;
 };
 
 }  // namespace

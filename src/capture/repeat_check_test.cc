@@ -447,5 +447,23 @@ TEST_F(RepeatCheckTest, KnownBugTranslatedDatagramsAreFoundInTransit) {
   KNOWN_BUG(EXPECT_NE(refusal, ""));
 }
 
+TEST_F(RepeatCheckTest, KnownBugARelayToSeveralListenersIsNoDoubledMirror) {
+  const auto relayed = [](int identifications_apart) {
+    std::string blocks;
+    for (int i = 0; i < 200; ++i) {
+      for (int listener = 0; listener < 3; ++listener) {
+        blocks += RecordAt(
+            1'000'000 + i * 1'000 + listener * 10,
+            fmt::format("{} 0800 4500 001e {:04x} 0000 4011 0000 c0000201 "
+                        "c63364{:02x} 04d2 0009 000a 0000 {:04x}",
+                        kMacs, 2 + i + listener * identifications_apart, 1 + listener, 1 + i));
+      }
+    }
+    return blocks;
+  };
+  ASSERT_THAT(Doubled(relayed(1'000)), testing::IsEmpty());
+  KNOWN_BUG(EXPECT_THAT(Doubled(relayed(0)), testing::IsEmpty()));
+}
+
 }  // namespace
 }  // namespace needlepoint

@@ -207,5 +207,23 @@ TEST_F(ConflictTest, PruningSparesAQueryThatIsAboutToBeAnothers) {
   EXPECT_THAT(names, testing::ElementsAre("kept", "stale"));
 }
 
+using TenantsTest = planner::PlannersTest;
+
+TEST_F(TenantsTest, KnownBugALimitedTokenLeavesSomeBudgetForOthers) {
+  cluster_.config.budget = 1'000;
+  Start();
+  const Request of_operator{.changes = {TestChange(TestSource("q"))}, .dry_run = true};
+  ASSERT_EQ(Submit(of_operator).value().verdicts.at(0).why, "");
+  Request of_tenant{
+      .by = {.name = "ann", .label = "customer", .label_value = "a", .nets = {"all"}}};
+  for (int i = 0; i < 200; ++i) {
+    of_tenant.changes.push_back(
+        TestChange(TestSource(fmt::format(R"(t{} [customer = "a"])", i), 100 + i)));
+  }
+  ASSERT_EQ(Submit(of_tenant).status(), absl::OkStatus());
+  const allocate::Verdict verdict = Submit(of_operator).value().verdicts.at(0);
+  KNOWN_BUG(EXPECT_NE(verdict.kind, allocate::Verdict::Kind::kRefused) << verdict.why);
+}
+
 }  // namespace
 }  // namespace needlepoint::control

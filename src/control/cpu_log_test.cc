@@ -1,4 +1,5 @@
 // Admission by CPU time, from the stream nodes' reports to the verdicts. The cluster is untrained.
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::control {
@@ -64,6 +65,16 @@ TEST_F(CpuAdmission, NodesThatShareAHostShareItsCores) {
   StartWithQueries();
   Measure(0.1, 0.4, {.cores = 2, .stream_nodes = 4});
   EXPECT_THAT(AddMany("new", 1).at(0).why, HasSubstr("hosts would be 80% busy on 2 cores"));
+}
+
+// Their cluster files still list eight more, which have been removed.
+TEST_F(CpuAdmission, KnownBugNodesThatHaveLeftAHostTakeNoneOfItsCores) {
+  StartWithQueries();
+  Measure(0.1, 0.2, {.cores = 2, .stream_nodes = 4});
+  ASSERT_EQ(Taken(AddMany("before", 1)), 1);
+  Measure(0.1, 0.2, {.cores = 2, .stream_nodes = 12});
+  const allocate::Verdict verdict = AddMany("after", 1).at(0);
+  KNOWN_BUG(EXPECT_NE(verdict.kind, Kind::kRefused) << verdict.why);
 }
 
 TEST_F(CpuAdmission, TheStoreIsPricedByTheResultsOfASecond) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 
 namespace needlepoint::control {
@@ -139,6 +140,14 @@ TEST_F(MembershipTest, ARemovedSwitchStaysOutAtAnyAddressUntilARequest) {
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1));
   Apply({Role::kSwitch, "lon-1", "h:2"});
   EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1, 3));
+}
+
+TEST_F(MembershipTest, KnownBugARemovedSwitchStaysOutThoughItSaysThatItReturns) {
+  Apply({Role::kSwitch, "lon-1", "h:2"});
+  Remove(Role::kSwitch, "lon-1");
+  ASSERT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1));
+  Enroll(ReturnAfterRestore());
+  KNOWN_BUG(EXPECT_THAT(Members().SwitchesIn(kNever), ElementsAre(0, 1)));
 }
 
 TEST_F(MembershipTest, ASecondProcessWithAMembersNameIsReportedUntilItStopsOrTakesOver) {
@@ -491,6 +500,35 @@ TEST_F(MembershipTest, TheLastStreamIdUsesUpNoOther) {
   EXPECT_EQ(Apply({.id = "16383", .address = "h:1"}).kind, Kind::kAdmitted);
   EXPECT_EQ(Apply({Role::kSwitch, "lon-1", "h:2"}).kind, Kind::kAdmitted);
   EXPECT_EQ(Apply({.address = "h:3"}).name, "4");
+}
+
+class DrainPolicyTest : public planner::PlannersTest {
+ protected:
+  // The planners never hear one switch, and wait seven windows. So many results lack it too.
+  bool IsDrainedIfMissingFrom(Window results) {
+    cluster_.config.drain_after = 7 * kLength;
+    cluster_.config.drain_most_percent = 50;
+    silent_switches_ = {1};
+    Start();
+    Change(TestChange(TestSource("q")));
+    for (Window window = kFirst; window < kFirst + 12; ++window) {
+      query::Result result = TestResult("q", window);
+      if (window < kFirst + results) {
+        result.affected = {{.reason = query::Reason::kSwitchMissing, .switches = {"fra-1"}}};
+      }
+      time_.RunUntil((window + 1) * kLength + kLength / 10);
+      PutResults(database_, {result}, window);
+    }
+    return !Latest()->catalog.drained_by_policy.empty();
+  }
+};
+
+TEST_F(DrainPolicyTest, SparesASwitchThatHasLongBeenBack) {
+  EXPECT_FALSE(IsDrainedIfMissingFrom(3));
+}
+
+TEST_F(DrainPolicyTest, KnownBugSparesASwitchThatTheLatestResultHasAgain) {
+  KNOWN_BUG(EXPECT_FALSE(IsDrainedIfMissingFrom(5)));
 }
 
 }  // namespace

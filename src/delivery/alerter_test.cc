@@ -1,5 +1,6 @@
 #include <random>
 
+#include "base/known_bug.h"
 #include "control/token_book.h"
 #include "planner/test_planners.h"
 
@@ -103,6 +104,49 @@ TEST_F(AlerterTest, ABacklogOfOneAttackTakesFewWrites) {
   control::PutBundle(database_, results);
   EXPECT_THAT(Story(), ElementsAre("start 1"));
   EXPECT_EQ(writes, 1);
+}
+
+TEST_F(AlerterTest, KnownBugOneMoreAlertDoesNotStoreTheOthersAgain) {
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  size_t bytes = 0;
+  const auto count =
+      std::make_shared<store::MemoryDatabase::Listener>([&](const store::Entry& entry) {
+        bytes += entry.key.starts_with("alerts/state/") ? entry.value.size() : 0;
+      });
+  database_.Listen(count);
+  std::map<std::string, int64_t> victims;
+  for (int i = 0; i < 500; ++i) victims[fmt::format("10.0.{}.{}", i / 100, i % 100)] = 1'000 + i;
+  Commit(kFirst + 1, victims);
+  time_.RunFor(kLength);
+  const size_t of_all = std::exchange(bytes, 0);
+  victims["192.0.2.7"] = 1'000;
+  Commit(kFirst + 2, victims);
+  ASSERT_EQ(Events().size(), 501);
+  ASSERT_GT(of_all, 0);
+  KNOWN_BUG(EXPECT_LT(bytes, of_all / 2));
+}
+
+TEST_F(AlerterTest, KnownBugOneSlowSwitchRaisesOneAlertAtMost) {
+  Start();
+  const std::array names = {"a", "b", "c", "d", "e"};
+  control::Request request;
+  for (const char* name : names)
+    request.changes.push_back(control::TestChange(control::TestSource(name)));
+  ASSERT_TRUE(Submit(request).ok());
+  for (Window window = kFirst + 1; window <= kFirst + 3; ++window) {
+    std::vector<query::Result> results;
+    for (const char* name : names) {
+      query::Result& result =
+          results.emplace_back(control::TestResult(name, window, {}, {"0.0.0.0/0"}));
+      result.affected[0].reason = query::Reason::kSwitchMissing;
+      result.affected[0].switches = {"ams-1"};
+      result.suspects_cut_short = true;
+    }
+    time_.RunUntil((window + 1) * kLength);
+    control::PutResults(database_, results, window);
+  }
+  KNOWN_BUG(EXPECT_THAT(Story(), testing::SizeIs(testing::Le(1))));
 }
 
 TEST_F(AlerterTest, AnAlertOutlastsALongVersionThatIsGoneWhenItsResultIsRead) {

@@ -195,6 +195,16 @@ TEST_F(AlertRulesTest, ASuspectRaisesNoneWithoutAThresholdOrIfItIsRuledOut) {
   EXPECT_THAT(AdvanceAlerts(config_, "q", 1, View(result), alerts_), IsEmpty());
 }
 
+TEST_F(AlertRulesTest, KnownBugALastingSuspectWithoutAThresholdRaisesSomeAlert) {
+  size_t kinds_of_events = 0;
+  for (Window window = 0; window < 100; ++window) {
+    query::Result result = Lacking({"a"}, window, kFlood);
+    result.rows.clear();
+    kinds_of_events += Take(result).size();
+  }
+  KNOWN_BUG(EXPECT_GT(kinds_of_events, 0));
+}
+
 TEST_F(AlertRulesTest, RowsGetTheirPlacesBeforeSuspects) {
   query::Result result = WithSuspects(0, {});
   for (uint32_t i = 0; i < kMaxAlertsPerQuery + 7; ++i)
@@ -469,6 +479,14 @@ TEST_F(AlertRulesTest, AnExactRowThatWasSuspectedAfterADrainCountsTowardsThePeak
               ElementsAre(testing::HasSubstr("suspected")));
   EXPECT_THAT(AdvanceAlerts(config_, "q", 2, View(control::TestResult("q", 2, kFlood)), alerts_),
               ElementsAre(testing::HasSubstr(R"("peak":{"n":4000},"peak_exact":true)")));
+}
+
+TEST_F(AlertRulesTest, KnownBugWithoutSuspectedAlertsADrainsEndRaisesNoCertainOne) {
+  config_.suspected_alerts = false;
+  query::Result result = control::TestResult("q", 1, kFlood);
+  result.drained_earlier = result.back_from_drain = {"a"};
+  KNOWN_BUG(EXPECT_THAT(AdvanceAlerts(config_, "q", 1, View(result), alerts_),
+                        Each(Not(testing::HasSubstr(R"("certainty":"certain")")))));
 }
 
 TEST_F(AlertRulesTest, SuchAPeakIsKeptButNotCalledExactAfterAWindowInDoubt) {

@@ -1,3 +1,4 @@
+#include "base/known_bug.h"
 #include "planner/test_planners.h"
 #include "timekeeping/stored_time.h"
 
@@ -181,6 +182,36 @@ TEST_F(JanitorTest, AlertsThatLagDoNotFillTheStoreAndGoOnFromWhatIsKept) {
   ASSERT_EQ(events.size(), 1);
   EXPECT_THAT(kEventLog.Decode(events[0])->lines,
               testing::ElementsAre(testing::HasSubstr("cleared")));
+}
+
+TEST_F(JanitorTest, KnownBugAnAttackWhileTheAlertsStandStillAtTheCapRaisesOne) {
+  max_bytes_ = 2'000;
+  Start();
+  Change(control::TestChange(control::TestSource("q")));
+  const auto play = [&](Window first, Window end, const char* victim) {
+    for (Window window = kFirst + first; window < kFirst + end; ++window) {
+      time_.RunUntil((window + 1) * kLength);
+      control::PutResults(database_, {control::TestResult("q", window, {{victim, 1'000}})}, window);
+    }
+    time_.RunFor(2 * kSweepInterval);
+  };
+  play(1, 3, "192.0.2.1");
+  std::string events;
+  const auto listener =
+      std::make_shared<store::MemoryDatabase::Listener>([&](const store::Entry& put) {
+        if (!kEventLog.keys.Parse(put.key)) return;
+        const Record record = kEventLog.Decode(put).value();
+        for (const std::string& line : record.lines) events += line;
+      });
+  database_.Listen(listener);
+  const std::string cursor = Stored({kAlertCursorKey}).at(0).value;
+  database_.Apply({.then = {store::Put(kAlertCursorKey, "damaged")}}).IgnoreError();
+  play(3, 6, "192.0.2.2");
+  play(6, 60, "192.0.2.3");
+  database_.Apply({.then = {store::Put(kAlertCursorKey, cursor)}}).IgnoreError();
+  play(60, 63, "192.0.2.3");
+  ASSERT_THAT(events, testing::HasSubstr("192.0.2.3"));
+  KNOWN_BUG(EXPECT_THAT(events, testing::HasSubstr("192.0.2.2")));
 }
 
 TEST_F(JanitorTest, TheCapWaitsForAlertsThatCatchUp) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/if_tun.h>
 
+#include "base/known_bug.h"
 #include "live/test_links.h"
 #include "packet/test_tunnels.h"
 
@@ -170,6 +171,20 @@ TEST_F(NamedTunnelTest, ASilentOneIsMissingAfterARestartUntilItIsDismissed) {
   Establish(1);
   Restart();
   Establish(1, 0.1);
+}
+
+TEST_F(NamedTunnelTest, KnownBugAQuietOneThatFallsSilentIsMissing) {
+  for (int i = 0; i < 100; ++i) {
+    Send(1, 40);
+    ASSERT_FALSE(Doubts());
+  }
+  KNOWN_BUG(EXPECT_TRUE(Doubts()));
+}
+
+TEST_F(NamedTunnelTest, KnownBugALossAtTheEndOfAWindowIsChargedToIt) {
+  Establish(1);
+  Send(1, 80, 0.8);
+  KNOWN_BUG(EXPECT_TRUE(Doubts()));
 }
 
 TEST_F(NamedTunnelTest, AFrameThatComesTwiceCountsOnce) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "packet/cut_fields.h"
 #include "packet/frame_writer.h"
 #include "packet/link_layer.h"
@@ -271,6 +272,15 @@ TEST(ParseFrame, AFrameThatAMirrorCutHasTheLengthThatItHadOnTheWire) {
     EXPECT_EQ(parsed["frame.len"], Value(length)) << frame;
     EXPECT_FALSE(IsCut(Field::kFrameLen, parsed.packet, parsed.payload)) << frame;
   }
+}
+
+TEST(ParseFrame, KnownBugAForgedFrameDoesNotCountWithTheLengthThatItClaims) {
+  const Parsed forged(
+      kEthernetAddresses + "0800 4500 2328 0000 0000 4006 0000" + kV4Addresses + kSynHeader,
+      Link::kEthernet);
+  ASSERT_EQ(forged["tcp.dstport"], Value(80));
+  const bool is_in_doubt = IsCut(Field::kFrameLen, forged.packet, forged.payload);
+  KNOWN_BUG(EXPECT_TRUE(is_in_doubt || forged["frame.len"] == Value(54)));
 }
 
 TEST(ParseFrame, AFrameThatAMirrorCutBeforeItsIpHeadersEndHasNoKnownLength) {

@@ -241,6 +241,14 @@ TEST(TableForms, KnownBugHostsAreReadThoughTheirLimitsLookLikeLengths) {
   KNOWN_BUG(EXPECT_EQ(FaultOf("net,limit\n198.51.100.8,30\n198.51.100.20,30\n"), ""));
 }
 
+TEST(TableForms, KnownBugAThousandsSeparatorBeforeASpareColumnIsRefused) {
+  KNOWN_BUG(EXPECT_NE(FaultOf("net,most,note\n::/0,900\n10.0.0.0/8,1,500\n"), ""));
+}
+
+TEST(TableForms, KnownBugStrayQuotesJoinNoLinesOfDifferentWidths) {
+  KNOWN_BUG(EXPECT_NE(FaultOf("net,note,spare\n::/0,\"old rack,x\n10.0.0.0/8,19\"\n"), ""));
+}
+
 TEST(TableForms, DittoMarksSwallowNoRow) {
   for (const char* csv : {"net,who,most\n::/0,a,1\n::/1,\",1\n::/2,\",1\n",
                           "net,most,who\n::/0,1,a\n::/1,1,\"\n::/2,1,b\n::/3,1,\"\n",

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "base/file.h"
+#include "base/known_bug.h"
 #include "base/source_path.h"
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
@@ -66,6 +67,14 @@ TEST_P(StockTest, HeldConnectionsAreFoundThoughTheyOpenWithALargerSegment) {
     for (const uint32_t bytes : {230, 8}) Send(0, client, 7, bytes);
   }
   EXPECT_THAT(NamedBy("held_connections"), testing::ElementsAre(7));
+}
+
+TEST_P(StockTest, KnownBugSoAreTheyOnABusyServer) {
+  for (uint32_t client = 0; client < 150; ++client) {
+    for (const uint32_t bytes : {230, 8}) Send(0, client, 7, bytes);
+  }
+  for (uint32_t i = 0; i < 500; ++i) Send(0, 1'000, 7, 1'400);
+  KNOWN_BUG(EXPECT_THAT(NamedBy("held_connections"), testing::ElementsAre(7)));
 }
 
 TEST_P(StockTest, AnInstantCrowdIsNamedOnceWhereverInAWindowItBegins) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "base/known_bug.h"
 #include "packet/make_packet.h"
 #include "packet/memory_source.h"
 #include "query/test_queries.h"
@@ -73,6 +74,13 @@ TEST(QueryWindows, ThePastGoesBackThroughSeveralEditsButNotThroughARemoval) {
   EXPECT_EQ(NumbersOf(Schedule({{2, "q", times(1)}, {4, "q", times(2)}, {7, "q", times(10)}})[2]),
             " 7:20,30, 8:20,30,40,");
   EXPECT_EQ(NumbersOf(Schedule({{2, "q", times(1)}, {6, "q"}, {7, "q", times(10)}})[1]), " 7: 8:");
+}
+
+TEST(QueryWindows, KnownBugAnEditThatIsUndoneBeforeItTakesEffectKeepsThePast) {
+  const query::Query old = OfCounts("", "earlier(x, 2s, 2s)").query;
+  const query::Query other = OfCounts("", "earlier(x, 2s, 1s)").query;
+  const Assignment last = Schedule({{2, "q", old}, {6, "q", other}, {6, "q", old}}).back();
+  KNOWN_BUG(EXPECT_THAT(NumbersOf(last), testing::EndsWith(" 6:4, 7:5, 8:6,")));
 }
 
 TEST(QueryWindows, ThePastHasTheRowsThatTheTableGaveThen) {

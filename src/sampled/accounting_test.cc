@@ -207,6 +207,14 @@ TEST_F(AccountingTest, KnownBugARestartedSwitchStillLacksASilentSubAgent) {
   KNOWN_BUG(EXPECT_TRUE(Wait(9).Holds(1)));
 }
 
+// The hairpin's samples from egress make up for all that the port sheds.
+TEST_F(AccountingTest, KnownBugAHairpinThatIsSampledBothWaysShowsWhatItSheds) {
+  flows = {{1, 1, 300'000}, {1, 2, 100'000}};
+  ports[1] = {.samples_egress = true, .kept = 4.0 / 7};
+  const Sealed& window = Wait(30);
+  KNOWN_BUG(EXPECT_GE(window.High(1), window.truth[1]));
+}
+
 TEST_F(AccountingTest, EachLimitIsReported) {
   for (uint32_t i = 0; i <= 1'024; ++i) exporter.Receive(now, Datagram(i, 1, 0, {}));
   EXPECT_THAT(Problems(), HasSubstr("over 1024 sub-agents"));

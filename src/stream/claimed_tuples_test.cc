@@ -1,3 +1,4 @@
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -15,6 +16,21 @@ TEST_F(ClaimedTuplesTest, ASwitchCannotSpendMoreOfTheBudgetThanItWasGranted) {
     time_.RunFor(kSecond / 2);
   }
   ExpectExact("a", 4, kWindow);
+}
+
+TEST_F(ClaimedTuplesTest, KnownBugNorCanItWithManyUnaskedReports) {
+  cluster_.config.budget = 300;
+  Publish(kFirst, {Query("a", 0, 20)});
+  Launch(1, 3);
+  time_.RunUntil(Close(kFirst + 1) - kSecond / 10);
+  ASSERT_TRUE(Results("a").at(0).exact);
+  while (time_.Now() < Close(kFirst + 5)) {
+    Post({protocol::Role::kSwitch, 1}, 0, protocol::Report{.id = 1, .clock = time_.Now()}, 1);
+    time_.RunFor(2 * kMillisecond);
+  }
+  // That switch alone may be left out.
+  const Delivery result = Results("a").at(3);
+  KNOWN_BUG(EXPECT_TRUE(result.exact || result.missing == 1));
 }
 
 TEST_F(ClaimedTuplesTest, AnAnswerToTheProcessBeforeARestartCountsInFull) {

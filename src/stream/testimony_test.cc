@@ -1,4 +1,5 @@
 // What the switches' excuses and the other nodes' findings change in whom a result names.
+#include "base/known_bug.h"
 #include "stream/test_rig.h"
 
 namespace needlepoint::stream {
@@ -28,6 +29,21 @@ TEST_F(TestimonyTest, ASwitchThatWakesLateAndStallsAgainIsNamed) {
     EXPECT_EQ(ResultOf(window).missing, 1) << wakes;
     window += 3;
   }
+}
+
+// No other node has questions for it.
+TEST_F(TestimonyTest, KnownBugASwitchWhoseShortStallsCostAResultIsNamed) {
+  constexpr Nanos kStall = 1'190 * kMillisecond;
+  StartWith(4, 5);
+  for (FakeSwitch& fake : switches_) fake.slowness = 100 * kMillisecond;
+  time_.RunUntil(Close(kFirst + 5));
+  for (int i = 0; i < 6; ++i) {
+    switches_[2].held_until = time_.Now() + kStall;
+    time_.RunFor(kStall + kOneWay / 2);
+  }
+  ASSERT_TRUE(ResultOf(kFirst + 4).exact);
+  const Delivery result = ResultOf(kFirst + 5);
+  KNOWN_BUG(EXPECT_TRUE(result.exact || result.missing == 1));
 }
 
 // Its link was broken all along, and the other nodes stop hearing the switch for a while.

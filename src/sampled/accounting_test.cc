@@ -49,6 +49,19 @@ TEST_F(AccountingTest, ASilentSubAgentNamesTheRouterUntilItIsHeardAgain) {
   }
 }
 
+TEST_F(AccountingTest, AnotherSubAgentsCountersDoNotSpeakForASilentOne) {
+  exporter = Exporter("r1", kLength, {}, {2});
+  ports[2].sub_agent = 1;
+  flows[1].per_second = 3'000;
+  EXPECT_FALSE(Wait(12).partial);
+  sub_agents[1].loss = 1;
+  SealNext();
+  for (int i = 0; i < 120; ++i) ASSERT_TRUE(SealNext().partial) << i;
+  sub_agents[1].loss = 0;
+  Wait(9);
+  ExpectNarrow();
+}
+
 TEST_F(AccountingTest, AQuietSubAgentWithSlowCountersIsOnlyAwaited) {
   counter_period = 30 * kSecond;
   ports[2].sub_agent = 1;
@@ -156,6 +169,24 @@ TEST_F(AccountingTest, BundlesThatAreSampledAtIngressCountInFull) {
   Wait(9);
   ExpectNarrow();
   EXPECT_EQ(Problems(), "");
+}
+
+TEST_F(AccountingTest, ALinkThatJoinsABundleCountsBeforeItsCountersSaySo) {
+  counter_period = 30 * kSecond;
+  names_bundles = true;
+  ports[1].name = 101;
+  flows = {{3, 2, 0}, {1, 2, 10'000}};
+  for (const bool was_a_member : {false, true}) {
+    flows[0].per_second = 0;
+    ports[3].name = 0;
+    Wait(400);
+    ports[3].name = 101;
+    flows[0].per_second = 30'000;
+    ExpectBoundsHold(2);
+    if (was_a_member) ExpectNarrow();
+    ExpectBoundsHold(12);
+    ExpectNarrow();
+  }
 }
 
 TEST_F(AccountingTest, SamplesThatExceedTheirCountersCountOnlyInPart) {

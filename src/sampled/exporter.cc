@@ -358,14 +358,19 @@ void Exporter::Read(Nanos until, PacketBatch& batch) {
   }
 }
 
-// Only a later datagram shows that a window's last ones have come. Where counters come, they tell
-// in the end whether a sub-agent has only run out of traffic.
+// Only a later datagram shows that a window's last ones have come. Where counters of its ports
+// come, they tell in the end whether a sub-agent has only run out of traffic.
 bool Exporter::Owes(const SubAgentId& id, const SubAgent& agent, Nanos end) const {
   if (agent.LastSent() >= end) return false;
-  if (ports_.at(id.first).HasCounters())
-    return agent.IsBusy() && agent.heard > end - kLongestCounterPeriod;
-  return agent.IsBusy() || (agent.steady_datagrams >= kDatagramsOfBusyAgent &&
-                            agent.LastSent() < end - kLongestSampleDelay);
+  if (agent.IsBusy() && agent.heard > end - kLongestCounterPeriod) return true;
+  const bool has_stopped = agent.IsBusy() || (agent.steady_datagrams >= kDatagramsOfBusyAgent &&
+                                              agent.LastSent() < end - kLongestSampleDelay);
+  const PortChecks& ports = ports_.at(id.first);
+  const auto has_counters = [&ports](const auto& source) {
+    return std::in_range<uint32_t>(source.first) && ports.HasCountersOf(source.first);
+  };
+  return has_stopped && !std::ranges::any_of(agent.sources, has_counters) &&
+         !ports.Awaits(id.second);
 }
 
 void Exporter::CheckCounters(Window window, WindowSamples& samples) {

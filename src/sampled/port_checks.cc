@@ -76,18 +76,27 @@ bool PortChecks::EnteredElsewhere(Nanos now, const FlowSample& sample, const Por
   return input != ports_.end() && IsRecent(input->second.entered_at, now);
 }
 
+// Until a port's next counters come, it may be one more member of the input's bundle.
+bool PortChecks::MayHaveJoined(Nanos now, const FlowSample& sample, Port& port) const {
+  if (!ports_.at(sample.input).is_virtual) return false;
+  if (!port.polled_at) return true;
+  if (!IsRecent(port.left_at, now)) port.joined_at = now;
+  return port.joined_at >= port.polled_at;
+}
+
 std::optional<double> PortChecks::AddSample(Nanos now, const FlowSample& sample,
                                             Accounts& accounts) {
   Port* found = Find(now, sample.CountedAt(), accounts);
   Port& port = found != nullptr ? * found : spare_ = {};
+  if (port.bundle == 0 && sample.input == port.former_bundle &&
+      sample.output != sample.source_index && !IsRecent(left_at_, now))
+    port.bundle = port.former_bundle;
   const Direction direction = sample.DirectionIn(port.bundle);
   const bool is_second = direction == Direction::kUnclear && EnteredElsewhere(now, sample, port);
-  // Until a port's counters come, it may be one more member of the input's bundle.
-  if (direction == Direction::kEgress ||
-      (is_second && (port.polled_at || !ports_.at(sample.input).is_virtual))) {
-    NoteEgress(now, now, port, accounts);
-    return std::nullopt;
-  }
+  const bool has_left =
+      direction == Direction::kEgress || (is_second && !MayHaveJoined(now, sample, port));
+  if (has_left || (is_second && port.polled_at)) NoteEgress(now, now, port, accounts);
+  if (has_left) return std::nullopt;
   const bool is_clear = direction == Direction::kIngress;
   const bool is_core =
       Has(accounts.core_ports, sample.input) || Has(accounts.core_ports, sample.CountedAt());
@@ -140,8 +149,9 @@ void PortChecks::NoteEgress(Nanos now, Nanos since, Port& port, Accounts& accoun
 void PortChecks::AddMember(Nanos now, const BundleMember& member, Accounts& accounts) {
   if (member.bundle == member.port) return;
   Port* port = Find(now, member.port, accounts);
-  if (port != nullptr && std::exchange(port->bundle, member.bundle) != member.bundle)
-    port->unclear_at.reset();
+  if (port == nullptr || port->bundle == member.bundle) return;
+  port->former_bundle = std::exchange(port->bundle, member.bundle);
+  port->unclear_at.reset();
 }
 
 // A port that has no samples of its own may have had them as a part of another.

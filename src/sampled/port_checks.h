@@ -57,7 +57,6 @@ class PortChecks {
   // Whether the port's counters have agreed with its samples in a span that began since then.
   bool HasAgreedSince(uint32_t port, Nanos time) const;
   bool HasCountersOf(uint32_t port) const;
-  bool HasCounters() const { return has_counters_; }
   bool Awaits(uint32_t sub_agent) const;  // The counters of any port.
   size_t size() const { return ports_.size(); }
 
@@ -71,6 +70,8 @@ class PortChecks {
     bool is_ignored = false;
     bool is_virtual = false;  // Its packets also pass other ports, where they may be sampled.
     uint32_t bundle = 0;
+    uint32_t former_bundle = 0;       // A link is in none while it is down, and then comes back.
+    std::optional<Nanos> joined_at;   // Since then it may be in a bundle that it has not named.
     std::optional<Nanos> sampled_at;  // Of a sample that its counters should count.
     std::optional<Nanos> entered_at;  // Of one that clearly came in there.
     std::optional<Nanos> left_at;
@@ -101,6 +102,7 @@ class PortChecks {
 
   Port* Find(Nanos now, uint32_t index, Accounts& accounts);
   bool EnteredElsewhere(Nanos now, const FlowSample& sample, const Port& source) const;
+  bool MayHaveJoined(Nanos now, const FlowSample& sample, Port& port) const;
   void CreditInput(Nanos now, const FlowSample& sample, bool is_bundle, Accounts& accounts);
   double ShareOfUnclear(Nanos now, const FlowSample& sample, Port& port, Accounts& accounts);
   bool IsJudged(const Port& port) const;

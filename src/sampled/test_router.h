@@ -119,7 +119,8 @@ class TestRouter {
       if (counter_period == 0 || (now + index * 7'340 * kMillisecond) % counter_period != 0)
         continue;
       sub_agents[port.sub_agent].polled.push_back(index);
-      Hold(port.sub_agent, CountersEntry(index, port.received, names_bundles ? port.name : 0));
+      Hold(port.sub_agent, CountersEntry(index, port.received,
+                                         names_bundles ? std::optional(port.name) : std::nullopt));
       Send(port.sub_agent);
     }
     for (auto& [id, agent] : sub_agents) {

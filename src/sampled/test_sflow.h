@@ -35,11 +35,12 @@ inline std::string FlowEntry(const FlowSample& sample, const std::string& frame,
                head + Words({2}) + Entry(1001, Words({1, 0, 1, 0})) + Entry(1, header));
 }
 
-inline std::string CountersEntry(uint32_t port, uint32_t packets_in, uint32_t bundle = 0) {
+inline std::string CountersEntry(uint32_t port, uint32_t packets_in,
+                                 std::optional<uint32_t> bundle = {}) {
   std::string counters = Words({port, 6, 0, 0, 1, 3, 0, 0, packets_in, 0, PortCounters::kUnknown});
   counters.resize(88);
-  if (bundle == 0) return Entry(2, Words({0, port, 1}) + Entry(1, counters));
-  const std::string member = Words({0, 0, 0, 0, bundle}) + std::string(36, '\0');
+  if (!bundle) return Entry(2, Words({0, port, 1}) + Entry(1, counters));
+  const std::string member = Words({0, 0, 0, 0, *bundle}) + std::string(36, '\0');
   return Entry(2, Words({0, port, 2}) + Entry(1, counters) + Entry(7, member));
 }
 

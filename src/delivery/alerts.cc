@@ -166,7 +166,9 @@ class Step {
     const bool lacks_only_switches = result.SuspectsAreComplete() &&
                                      !result.MissingSwitches().empty() &&
                                      !result.json().contains("missing_earlier");
-    awaited_windows_ = result.AwaitedWindows();
+    // A long window is confirmed only as a whole.
+    const Period period = Period::Of(alerts_.own_window, config_.window_length);
+    awaited_windows_ = period.FirstOf(result.AwaitedWindows() + period.windows - 1);
     const bool is_estimated = result.SoleEstimate() != nullptr;
     const std::set<std::string> lingering = AlertsAmongSuspects(result);
     DropIf([&](const std::string& key, Alert& alert) {

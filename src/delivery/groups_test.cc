@@ -81,6 +81,19 @@ TEST_F(GroupsTest, WindowsThatAwaitCountersEndNoAlert) {
   }
 }
 
+TEST_F(GroupsTest, ALongWindowEndsNoAlertWhileAnyPartOfItAwaitsCounters) {
+  const auto take = [this](const std::map<std::string, int64_t>& rows) {
+    window_ += 20 - (window_ + 2) % 20;
+    query::Result result = Next(rows);
+    result.length = 60 * kSecond;
+    result.sampled = {.awaited_windows = 9};
+    return Take(result);
+  };
+  EXPECT_THAT(take({{"192.0.2.1", 10}}), testing::StartsWith("start"));
+  EXPECT_EQ(take({}), "");
+  EXPECT_THAT(take({}), testing::StartsWith("cleared"));
+}
+
 TEST_F(GroupsTest, ACarpetsAlertHasThePrefixesOfAllItsVictimsSoFar) {
   label_ = "";
   const auto carpet = [this](uint32_t first_net, uint32_t nets) {

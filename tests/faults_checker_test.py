@@ -253,6 +253,24 @@ class AlertsTest(unittest.TestCase):
         self.assertEqual(self.faults_of(("start", 1)), "")
         self.assertIn("may be where it was seen", self.faults_of(("start", 1), end))
 
+    def test_an_outage_that_may_be_undated_needs_no_end_while_it_lasts(self):
+        exact, start = self.results[2], ("start", 1, EARLY)
+        quiet = exact | {"affected": [missing("a")], "suspects": [], "suspects_complete": True}
+        self.results = dict.fromkeys((1, 2, 3), quiet)
+        self.assertEqual(self.faults_of(start), "")
+        self.results[4] = self.results[5] = exact
+        self.assertIn("lacks its end in 5", self.faults_of(start))
+        self.results[1] = quiet | {"rows": ROWS[:1]}
+        self.assertIn("lacks its end in 3", self.faults_of(start))
+
+    def test_nor_does_one_that_follows_results_which_name_no_switch(self):
+        suspicion = ("start", 0, EARLY | SUSPECTED | {"since_window": 1})
+        blind = self.results[2] | {"affected": [entry({}, "deadline")]}
+        self.results = {1: blind, 2: blind | {"affected": [missing("a")]}}
+        self.assertEqual(self.faults_of(suspicion), "")
+        self.results[2] = blind
+        self.assertIn("lacks its end in 2", self.faults_of(suspicion))
+
     def test_a_window_with_incomplete_suspects_starts_the_hold_again(self):
         quiet = {"affected": [missing("a")], "suspects": [], "suspects_complete": True}
         self.results[1] = self.results[1] | quiet | {"suspects": ROWS[:1]}

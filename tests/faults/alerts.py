@@ -280,10 +280,11 @@ def _overdue(latest, told, window, rows):
     """The kind of event that should have followed `latest` by this window, if any."""
     held = range(window - END_HOLD_WINDOWS + 1, window + 1)
     is_over = all(w in rows and not _keeps_alive(latest, w, rows) for w in held)
-    if is_over and held[0] >= latest["since_window"]:
-        return "end"
-    first = min(latest["since_window"], latest.get("awaited_window", window))
-    if not _is_suspected(latest) and _has_left(latest, first - 1, window, rows):
+    must_end = (is_over and held[0] >= latest["since_window"]) or (
+        not _is_suspected(latest)
+        and _has_left(latest, _earliest_beginning(latest) - 1, window, rows)
+    )
+    if must_end and not any(_is_in_undated_outage(latest, w, rows) for w in held if w in rows):
         return "end"
     key = _key_of(latest)
     row = rows[window].by_key.get(key, rows[window].suspected.get(key))
@@ -325,6 +326,23 @@ def _last_excused(event, rows):
     return since - (since in rows and _key_of(event) in rows[since].only_proved)
 
 
+def _earliest_beginning(event):
+    return min(event["since_window"], event.get("awaited_window", event["since_window"]))
+
+
+def _is_in_undated_outage(event, window, rows):
+    """A leader that has judged no result of this version takes every outage for a new one, if the
+    first result lacks a proved key, or does not tell which switches are missing."""
+    since, began = event["since_window"], _earliest_beginning(event)
+    known = [w for w in rows if w <= window and rows[w].knows_gaps]
+    first = min((w for w in known if w >= began), default=None)
+    if first is None or not rows[window].may_hold(event["key"]):
+        return False
+    before = max((w for w in known if w < began), default=-1)
+    is_undated = first > since or any(rows[w].only_proved for w in rows if before < w <= since)
+    return is_undated and bool(_gaps_from(first, window, rows))
+
+
 def _has_left(event, excused, window, rows):
     """Whether the reporting switches have lacked it for the end hold, and the others went missing
     after that, or by the window `excused`."""
@@ -351,7 +369,8 @@ def _gaps_from(first, window, rows):
     """Those that have lasted since `first`, or since the window before it that last told."""
     known = [w for w in rows if w <= window and rows[w].knows_gaps]
     first = max((w for w in known if w <= first), default=first)
-    return set.intersection(*(rows[w].gaps for w in known if w >= first))
+    gaps = [rows[w].gaps for w in known if w >= first]
+    return set.intersection(*gaps) if gaps else set()
 
 
 def _began_in(after, last, window, rows):

@@ -24,6 +24,15 @@ absl::Status FirstLineOf(std::string_view message) {
 PostgresConnection::PostgresConnection(std::string url, std::stop_token stop)
     : url_(std::move(url)), stop_(std::move(stop)), connection_(nullptr, PQfinish) {}
 
+std::string PostgresConnection::role() const {
+  const std::unique_ptr<PQconninfoOption, void (*)(PQconninfoOption*)> options(
+      PQconninfoParse(url_.c_str(), nullptr), PQconninfoFree);
+  for (const PQconninfoOption* one = options.get(); one && one->keyword; ++one) {
+    if (one->val && std::string_view(one->keyword) == "user") return one->val;
+  }
+  return "";
+}
+
 absl::Status PostgresConnection::Failure() const {
   return FirstLineOf(PQerrorMessage(connection_.get()));
 }

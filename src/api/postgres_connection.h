@@ -18,6 +18,7 @@ class PostgresConnection {
   // A stop ends a statement's wait at once.
   PostgresConnection(std::string url, std::stop_token stop);
 
+  std::string role() const;  // Empty if the URL names none.
   bool is_open() const { return connection_ != nullptr; }
   absl::Status Open();
 

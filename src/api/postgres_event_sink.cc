@@ -40,13 +40,15 @@ WriteMarks::RowKey RowKeyOf(const std::string& line) {
 
 }  // namespace
 
+// The marks, and on the next line the role that was allowed to write.
 std::string PostgresEventSink::Memory() const {
-  return was_allowed_ ? written_.marks().ToString() : "";
+  return was_allowed_ ? written_.marks().ToString() + '\n' + role_ : "";
 }
 
 void PostgresEventSink::Recall(const std::string& memory) {
-  was_allowed_ |= !memory.empty();
-  written_.Recall(memory);
+  const size_t end = memory.find('\n');
+  was_allowed_ |= end != std::string::npos && memory.substr(end + 1) == role_;
+  written_.Recall(memory.substr(0, end));
 }
 
 void PostgresEventSink::Send(const Lines& lines, std::function<void(Outcome)> done) {

@@ -29,13 +29,14 @@ class PostgresEventSink : public Sink {
   absl::Status Insert(std::string events);
 
   net::asio::io_context& io_;
-  bool was_allowed_ = false;  // Ever, under any leader.
+  bool was_allowed_ = false;  // Ever, under any leader with this role.
   bool was_denied_ = false;
   PostgresMarks written_{
       "needlepoint_events",
       "SELECT 1 FROM needlepoint_events WHERE id = $1 AND window_number = $2 AND event = $3"};
   std::stop_source stop_;
   PostgresConnection connection_;
+  const std::string role_ = connection_.role();
   net::asio::thread_pool thread_{1};  // Last, so that it ends first.
 };
 

@@ -13,7 +13,7 @@
 - A peer that hears the switch restarts its silence. So "silent" now means that no node has heard it for 3.4 s. A probe or a preview starts that wait only at the next close.
 - A run keeps the stalls that held up its own questions, and names those switches if it runs out of time. A helper does the same, so the owner no longer checks it.
 - The first answer is due at 3.1 s. After a late answer that leaves under 0.8 s, the next is due in a round trip. This keeps the promise that a seal by 3 s is never named.
-- A throttled result waits for the deadline if the owner has been cut off in that window, or a predecessor is alive. A result whose doubtful past came from a losing run is made again.
+- A throttled result waits for the deadline if the owner has been cut off in that window, or a predecessor is alive. A result whose doubtful past came from a losing run is made again, [unless it is late](bugs/outage-drops-held-results.md).
 
 A node still goes by its own waits if it has no peers, if they have been silent for 2 s, below protocol level 4, and at the last resort if no peer reaches every switch. Without a name, that last result would have no suspects.
 

@@ -74,6 +74,32 @@ TEST_F(TakeoverTest, ASilenceCountsFromTheCloseIfNoResultLacksTheAnswer) {
   ExpectAllExact(7);
 }
 
+// The past is in doubt, and the owner holds windows 5 and on when it learns that it lost window 4.
+TEST_F(TakeoverTest, ResultsThatWereHeldThroughAnOutageAreNotMadeAgain) {
+  const NodeId first{Role::kSwitch, 0};
+  const NodeId second{Role::kSwitch, 1};
+  Send(1, 0, 16);
+  Send(2, 6, 6);
+  Start(kNewcomers);
+  RunInto(2);
+  world_->Kill(first);
+  world_->Boot(first);
+  RunInto(4);
+  Conditions& conditions = world_->conditions();
+  conditions.cut_from_store = {Owner()};
+  RunUntil(4, 2'900 * kMillisecond);
+  conditions.cut_from_store.insert({Role::kStream, 1 - Owner().index});
+  RunInto(10);
+  world_->Kill(second);
+  world_->Boot(second);
+  RunInto(12);
+  conditions.cut_from_store.clear();
+  RunInto(16);
+  json result = Results()[6];
+  EXPECT_EQ(result["affected"][0]["switches"], json::array({"s0"})) << result;
+  EXPECT_EQ(result["suspects"], Only("0.0.0.2")) << result;
+}
+
 TEST_F(TakeoverTest, ASwitchThatDiesAndMovesInALongWindowIsPartial) {
   workload_.level = plan::kHeardDrainLevel;
   Send(1, 0, 12);

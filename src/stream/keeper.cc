@@ -193,7 +193,9 @@ void Keeper::CheckOwnRows(const std::string& query, Version& version) {
     version.rows.Forget(window);
     std::erase_if(version.results, [&](const auto& own) {
       const Result& result = own.second;
-      const bool misled = own.first > window && result.earlier && !result.earlier->known.empty();
+      // A late one was held through an outage, and the switches may no longer have its window.
+      const bool misled = own.first > window && result.earlier && !result.earlier->known.empty() &&
+                          !context_.timing.IsLate(context_.SinceClose(own.first));
       if (misled) misled_.push_back(result.pending);
       return misled;
     });

@@ -110,6 +110,21 @@ TEST_F(AccountingTest, AShortfallWithinTheNoiseOfEachSecondShowsOverSeveral) {
   ExpectBoundsHold(30);
 }
 
+TEST_F(AccountingTest, SamplingNoiseDoesNotProlongAStall) {
+  ports[1].one_in = 40;
+  flows = {{1, 2, 5'000}};
+  Wait(6);
+  for (int i = 0; i < 200; ++i) {
+    SealNext();
+    ports[1].kept = 0;
+    Wait(2);
+    ports[1].kept = 1;
+    EXPECT_GT(SealNext().missed, 0) << i;
+    SealNext();
+    EXPECT_EQ(SealNext().missed, 0) << i;
+  }
+}
+
 TEST_F(AccountingTest, APoolShowsAShortfallBeforeSlowCountersDo) {
   counter_period = 30 * kSecond;
   has_true_pools = true;

@@ -15,11 +15,18 @@ constexpr double kChanceOfLargerShortfall = 1e-32;
 // parts are not added up.
 constexpr int64_t kUsualLackDivisor = 20;
 constexpr int64_t kUsualExcessDivisor = 4;
+// A shortfall goes on while spans lack this much of what it did. Noise alone must not prolong it.
+constexpr double kLastingPartOfLack = 1.0 / 3;
 constexpr Nanos kOldestCounters = 2 * kSecond;
 
 bool LacksSome(const Span& span) {
   const int64_t known = span.sampled + span.elsewhere;
   return span.counted > known + known / kUsualLackDivisor;
+}
+
+// Only for a span that lacks some.
+double PartLacked(const Span& span) {
+  return 1 - static_cast<double>(span.sampled + span.elsewhere) / static_cast<double>(span.counted);
 }
 
 int64_t MostReceived(const Span& span) {
@@ -61,17 +68,15 @@ uint64_t Span::MostMissed() const {
 // takes in the span before.
 std::optional<Span> ShortfallWatch::Add(const Span& span) {
   const Span last = std::exchange(last_, span);
-  if (is_short_ && LacksSome(span)) return span;
-  if (std::exchange(is_short_, false)) run_ = {};
+  if (found_ && LacksSome(span) && PartLacked(span) > kLastingPartOfLack * PartLacked(*found_))
+    return span;
+  if (std::exchange(found_, std::nullopt)) run_ = {};
   if (run_.from == kNever) before_run_ = last;
   run_ += span;
-  if (span.FallsShort() && (last + span).FallsShort()) {
-    is_short_ = true;
-    return span;
-  }
+  if (span.FallsShort() && (last + span).FallsShort()) return found_ = span;
   if (!LacksSome(run_)) run_ = {};
-  is_short_ = LacksSome(span) && run_.FallsShort() && (before_run_ + run_).FallsShort();
-  return is_short_ ? std::optional(run_) : std::nullopt;
+  if (LacksSome(span) && run_.FallsShort() && (before_run_ + run_).FallsShort()) found_ = run_;
+  return found_;
 }
 
 std::optional<Span> ExcessWatch::Add(const Span& span) {

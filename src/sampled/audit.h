@@ -41,7 +41,7 @@ class ShortfallWatch {
   Span last_;
   Span run_;  // The latest spans, for as long as they lack some samples together.
   Span before_run_;
-  bool is_short_ = false;
+  std::optional<Span> found_;  // While that shortfall goes on.
 };
 
 // Finds too many samples. Counters that are some seconds old make any surge look like that at

@@ -44,7 +44,7 @@ void Judge::NoteStep() {
   if (stint_.clock == Stint::Clock::kRight) former_ = stint_;
   stint_ = {environment_.Random() | 1, stint_.offset + step, now, WindowAt(now - step)};
   recounted_.reset();
-  for (Window* window : {&named_, &found_, &pulled_, &settled_})
+  for (Window* window : {&named_, &found_, &pulled_, &compared_, &presumed_, &settled_})
     *window = std::min(*window, WindowAt(now));
 }
 
@@ -83,6 +83,10 @@ void Judge::HearPull(protocol::NodeId from, const protocol::Pull& pull) {
     HearRecount({*pull.recounted, *pull.recounted});
     found_ = std::max(found_, std::min(*pull.recounted, WindowAt(now)));
   }
+  if (!pull.turns.empty() && now <= pull.expires) {
+    PresumeRecount(std::min(pull.window, WindowAt(now)) - 1);
+    compared_ = std::max(compared_, std::min(pull.window, WindowAt(now)));
+  }
   if (!pull.recounted_windows) return;
   HearRecount(*pull.recounted_windows);
   named_ = std::max(named_, std::min(pull.recounted_windows->last, WindowAt(now)));
@@ -99,6 +103,14 @@ void Judge::HearRecount(protocol::WindowSpan windows) {
   } else if (!recounted_ || windows.last > recounted_->last) {
     recounted_ = windows;
   }
+}
+
+// No result can show that transit has ended while the switch is drained or cut off. The answer
+// about the last window that was asked for may have been lost.
+void Judge::PresumeRecount(Window last) {
+  if (!options_.may_recount || compared_ < 0 || found_ < compared_ - 1 || last <= compared_) return;
+  HearRecount({std::max(found_, presumed_) + 1, last});
+  presumed_ = std::max(presumed_, last);
 }
 
 void Judge::Vote(protocol::NodeId from, bool is_right) {
@@ -161,6 +173,7 @@ Judge::Opinion Judge::Close(Window window) {
   stint_.last = window;
   if (was_wrong || stint_.clock == kWrong) opinion.doubts |= kMisdated;
   if (stint_.clock == kUnknown) opinion.doubts |= kUndated;
+  if (compared_ < window - 1) PresumeRecount(window);
   if (recounted_ && recounted_->first <= window && window <= recounted_->last)
     opinion.doubts |= kRecounted;
   return opinion;

@@ -75,6 +75,7 @@ class Judge {
   void NoteStep();
   void HearPull(protocol::NodeId from, const protocol::Pull& pull);
   void HearRecount(protocol::WindowSpan windows);
+  void PresumeRecount(Window last);
   void Vote(protocol::NodeId from, bool is_right);
   bool IsOutvoted() const;
   void Confirm();
@@ -93,8 +94,10 @@ class Judge {
   Window named_ = -1;  // The last window of any result that has named the switch for transit.
   Window found_ = -1;  // The last whose own sample has shown transit.
   Window closed_ = -1;
-  Window pulled_ = -1;   // The last that a stream node has asked about.
-  Window settled_ = -1;  // All results before it are committed.
+  Window pulled_ = -1;    // The last that a stream node has asked about.
+  Window compared_ = -1;  // The same, in time for an answer.
+  Window presumed_ = -1;  // The last that is doubted only because nobody has.
+  Window settled_ = -1;   // All results before it are committed.
 };
 
 }  // namespace needlepoint::past

@@ -117,6 +117,21 @@ TEST_F(JudgeTest, WindowsOfATimeThatWasDiscardedAreGaps) {
   EXPECT_EQ(Outcomes(), "c=c");
 }
 
+TEST_F(JudgeTest, SoAreTheyIfTheSwitchRunsOnAndItsClockIsSetBack) {
+  Play(2, 100);
+  switches_[2].environment->SetClockError(6 * kLength);
+  const Nanos ahead = switches_[2].environment->Now();
+  Tell(2, protocol::Pull{.sent = ahead, .expires = kNever, .time_agreed = true});
+  for (const Window window : {window_ + 6, window_ + 7}) KeepIdle(2, window);
+  time_.RunFor(kMillisecond);
+  switches_[2].environment->SetClockError(0);
+  Play(5, 100);
+  Stop(2);
+  Play(3, 100);
+  Restart(2);
+  EXPECT_EQ(Outcomes(), "=ccc===ccc");
+}
+
 TEST_F(JudgeTest, TransitIsAGapInAllWindowsOfAResultInAnyOrder) {
   Play(120, 10);
   Name(1, window_ - 2, window_ - 2);
@@ -139,6 +154,38 @@ TEST_F(JudgeTest, TransitGoesOnUntilALaterResultShowsNone) {
   Tell(0, protocol::Pull{.recounted = kFirst + 2, .recounted_windows = {{kFirst + 2, kFirst + 3}}});
   Play(1, 100);
   EXPECT_EQ(Outcomes(), "=baa=") << "it was over by the end of that long window";
+}
+
+TEST_F(JudgeTest, TransitGoesOnWhileNobodyAsksTheSwitch) {
+  switches_[1].options.may_recount = true;
+  Restart(1);
+  const auto play = [&](bool is_in_time, bool has_transit) {
+    Play(1, 100);
+    const Nanos expires = is_in_time ? kNever : 0;
+    Tell(1, protocol::Pull{.window = window_ - 1, .expires = expires, .turns = {{}}});
+    if (has_transit) Name(1, window_ - 1, window_ - 1);
+    Settle();
+  };
+  for (const int unasked : {1, 4}) {
+    play(/*is_in_time=*/true, /*has_transit=*/true);
+    for (int i = 0; i < unasked; ++i) play(/*is_in_time=*/false, /*has_transit=*/false);
+    for (int i = 0; i < 2; ++i) play(/*is_in_time=*/true, /*has_transit=*/false);
+  }
+  Play(3, 100);  // It is over, so this silence costs nothing.
+  play(/*is_in_time=*/true, /*has_transit=*/true);
+  Play(3, 100);
+  time_.RunFor(kMillisecond);
+  Restart(1);
+  EXPECT_EQ(Outcomes(), "bbb=bbbbbb====bbbb") << "a window closes before it is asked about";
+}
+
+TEST_F(JudgeTest, KnownBugTransitInALongWindowThatIsOpenIsNotExact) {
+  switches_[1].options.may_recount = true;
+  Restart(1);
+  Play(4, 100);
+  const std::string early = Outcomes();
+  Name(1, kFirst, kFirst + 9);
+  KNOWN_BUG(EXPECT_EQ(early, Outcomes()));
 }
 
 TEST_F(JudgeTest, AQuestionWaitsForTheLiveResultsOfItsLastWindow) {

@@ -141,8 +141,10 @@ struct Outline {
         fmt::format(R"("from":"{}","until":"{}",)", FormatInstant(from), FormatInstant(until));
     const std::optional<StepRules> rules = text.empty() ? std::nullopt : StepRulesOf(text);
     if (!rules) return fields;
-    const Json running = {
-        {"version", version}, {"not_sums", rules->not_sums}, {"keys_repeat", rules->keys_repeat}};
+    const Json running = {{"version", version},
+                          {"sums", rules->sums.value_or(std::set<std::string>())},
+                          {"not_sums", rules->not_sums},
+                          {"keys_repeat", rules->keys_repeat}};
     return fields + fmt::format(R"("running":{},)", Dump(running));
   }
 

@@ -57,6 +57,7 @@ TEST_F(PastRoutesTest, TheFirstPageSaysWhichTimeShouldHaveResults) {
   EXPECT_EQ(page(kFirst + 4)["until"], FormatInstant((kFirst + 5) * kLength));
   EXPECT_EQ(page(kFirst + 50)["until"], FormatInstant((kFirst + 7) * kLength));
   EXPECT_EQ(page(kFirst + 4)["running"]["not_sums"], Json::array());
+  EXPECT_EQ(page(kFirst + 4)["running"]["sums"].size(), 1);
 }
 
 TEST_F(PastRoutesTest, AKeyMayLeaveOutColumns) {

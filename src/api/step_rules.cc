@@ -107,9 +107,10 @@ StepRules StepRulesOf(const query::Query& query) {
   }
   const RowsOverTime& last = rows.back();
   StepRules rules{.keys_repeat = !last.identity};
+  ColumnNames& sums = rules.sums.emplace();
   for (const query::Column& column : query.steps.back().columns) {
     if (!column.is_value) continue;
-    if (!last.sums.contains(column.name)) rules.not_sums.insert(column.name);
+    (last.sums.contains(column.name) ? sums : rules.not_sums).insert(column.name);
     rules.keys_repeat |= last.identity && last.identity->contains(column.name);
   }
   return rules;

@@ -52,7 +52,7 @@ RollUp RollUpFor(const HistoryOptions& options, Nanos step, api::Client& client,
 
 void SayWhatIsLeftOut(const RollUp& roll_up) {
   for (const std::string& column : roll_up.left_out()) {
-    fmt::print(stderr, "needlepoint: `{}` is left out, as it is no count or sum of packets\n",
+    fmt::print(stderr, "needlepoint: `{}` is left out, as it is no known count or sum of packets\n",
                Printable(column));
   }
   const auto [before, after] = roll_up.Lacking();

@@ -85,15 +85,16 @@ absl::Status RollUp::CheckShape(const delivery::ResultView& result) {
     values = json["affected"][0].value("bounds", values);
   std::vector<std::string> columns;
   for (const auto& [name, value] : values.items()) {
-    if (rules_.not_sums.contains(name)) {
-      left_out_.insert(name);
-    } else {
+    if (rules_.AddsUp(name)) {
       columns.push_back(name);
+    } else {
+      left_out_.insert(name);
     }
   }
   if (columns.empty() && !values.empty()) {
-    return BadInput("only counts and sums of packets add up over steps, and `{}` is none",
-                    fmt::join(left_out_, "`, `"));
+    return BadInput(
+        "only counts and sums of packets add up over steps, and `{}` is not known to be one",
+        fmt::join(left_out_, "`, `"));
   }
   if (columns_.empty()) columns_ = columns;
   if ((!latest_.is_null() && latest_["keys"] != json["keys"]) ||

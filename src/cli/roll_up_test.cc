@@ -84,7 +84,7 @@ TEST(RollUp, AKeyInDoubtMayHaveMoreRowsUnlessTheQueryRulesThatOut) {
 TEST(RollUp, RefusesAQueryWithNoSum) {
   RollUp roll_up(kWindow, std::nullopt, {}, [](int64_t, Window) { return api::StepRules{{"n"}}; });
   EXPECT_THAT(roll_up.Add(Line(kFirst, Json::array({Row(1, 1)}))).status().ToString(),
-              HasSubstr("`n` is none"));
+              HasSubstr("`n` is not known to be one"));
 }
 
 TEST(RollUp, ALongWindowIsOneTerm) {

@@ -9,7 +9,7 @@ StepRulesFinder::StepRulesFinder(api::Client& client, std::string name, const ap
   if (!running.is_object()) return;
   running_version_ = running.value("version", int64_t{0});
   running_ = {running.value("not_sums", std::set<std::string>()),
-              running.value("keys_repeat", false)};
+              running.value("keys_repeat", false), running.value("sums", std::set<std::string>())};
 }
 
 // A token that is limited to a label may not read them.

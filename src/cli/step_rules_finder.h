@@ -17,7 +17,7 @@ class StepRulesFinder {
   StepRulesFinder(api::Client& client, std::string name, const api::Json& running);
 
   // An earlier version's come from the log of changes. If that does not tell, the running version
-  // stands in, as its columns have the same names. None if there is neither.
+  // stands in, and only the sums that it has too are added up. None if there is neither.
   std::optional<api::StepRules> For(int64_t version, Window window);
 
  private:

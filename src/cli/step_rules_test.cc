@@ -32,6 +32,16 @@ TEST(StepRules, OnlyCountsAndSumsOfPacketsAddUp) {
               ElementsAre("sources"));
 }
 
+TEST(StepRules, AnotherVersionsRulesAddUpOnlyTheSumsThatItHas) {
+  RollUp roll_up(3 * kSecond, std::nullopt, {0, 0},
+                 [](int64_t, Window) { return RulesOf("reduce bytes = sum(ip.len)"); });
+  const std::vector<RollUp::Json> steps = Must(roll_up.Add(
+      R"({"query":"q","version":1,"window":600,"start":"1970-01-01T00:30:00Z","status":"exact",)"
+      R"("keys":[],"rows":[{"bytes":90,"peak":60}],"affected":[]})"));
+  EXPECT_EQ(steps.at(0)["rows"].dump(), R"([{"bytes":90}])");
+  EXPECT_THAT(roll_up.left_out(), ElementsAre("peak"));
+}
+
 TEST(StepRules, KeysRepeatOnceAMapDropsOne) {
   EXPECT_FALSE(
       RulesOf("reduce n = count() by ip.src, ip.dst | map a = ip.src, ip.dst, n").keys_repeat);

@@ -166,6 +166,29 @@ TEST_F(EtcdClientTest, CompactionsPassOverASilentMember) {
   EXPECT_TRUE(members_[0].held.empty());
 }
 
+TEST_F(EtcdClientTest, OneMemberThatIsBehindIsNoRestore) {
+  EtcdStore store(loop_, endpoints_);
+  const auto read_at = [&](std::array<store::Revision, 3> revisions) {
+    for (size_t i = 0; i < members_.size(); ++i) {
+      FakeMember& member = members_[i];
+      member.answers_calls = true;
+      member.revision = revisions[i];
+      member.script[EmptyWriteCall().target] = [&member](const auto& caller) {
+        member.Answer(caller);
+      };
+    }
+    return loop_.Await<absl::StatusOr<store::TxnResult>>([&](auto done) { store.Run({}, done); })
+        .status();
+  };
+  ASSERT_EQ(read_at({10, 10, 10}), absl::OkStatus());
+  for (size_t damaged = 0; damaged < members_.size(); ++damaged) {
+    std::array<store::Revision, 3> revisions = {10, 10, 10};
+    revisions[damaged] = 7;
+    ASSERT_FALSE(IsRestoredStore(read_at(revisions)));
+  }
+  EXPECT_TRUE(IsRestoredStore(read_at({7, 7, 7})));
+}
+
 // One member, which has the faults that etcd 3.4.23 has.
 class FaultyEtcdTest : public EtcdClientTest {
  protected:

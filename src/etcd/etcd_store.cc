@@ -277,7 +277,7 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
                    done = std::move(done)](absl::StatusOr<store::TxnResult> read) {
     if (!read.ok()) return done(read.status());
     store::TxnResult& result = *read;
-    if (result.revision < seen) return ExplainStepBack(seen, done);
+    if (result.revision < seen) return ExplainStepBack(seen, 0, done);
     latest_ = std::max(latest_, result.revision);
     if (result.succeeded) written(result.revision);
     if (for_client && !result.succeeded && !result.entries.empty()) result.entries.pop_back();
@@ -328,11 +328,16 @@ void EtcdStore::RunIfRoomy(store::Txn txn,
 
 // A store that was founded anew has no epoch to show it. But etcd before 3.4.42 may also answer a
 // read from an old state, after its leader was paused. A write's revision is never old.
-void EtcdStore::ExplainStepBack(store::Revision seen, std::function<void(absl::Status)> done) {
-  client_.Call(EmptyWriteCall(), [this, seen, done = std::move(done)](
+void EtcdStore::ExplainStepBack(store::Revision seen, size_t behind,
+                                std::function<void(absl::Status)> done) {
+  client_.Call(EmptyWriteCall(), [this, seen, behind, done = std::move(done)](
                                      const absl::StatusOr<EtcdClient::Answer>& answer) {
-    if (answer.ok() && answer->reply.header.revision < seen) return done(StartAgain());
-    done(absl::UnavailableError("etcd answered from an old state"));
+    if (!answer.ok() || answer->reply.header.revision >= seen)
+      return done(absl::UnavailableError("etcd answered from an old state"));
+    if (behind + 1 == client_.size()) return done(StartAgain());
+    // One member falls behind by itself if a condition has failed on a damaged record there.
+    client_.Avoid(answer->member);
+    ExplainStepBack(seen, behind + 1, done);
   });
 }
 

@@ -22,7 +22,7 @@ inline constexpr size_t kAddedOperations = 2;
 bool IsRestoredStore(const absl::Status& status);
 
 // No transaction succeeds in another epoch than the first that it saw. It stops the loop instead,
-// and its owner must start again from nothing. So it does if the revisions go back.
+// and its owner must start again from nothing. So it does if all members' revisions go back.
 //
 // A record whose checksum fails is read from another member. If all have it so, its value is empty.
 //
@@ -54,7 +54,7 @@ class EtcdStore : public store::Store {
   // Removes the read of the epoch from the result.
   absl::Status TakeEpoch(store::TxnResult& result);
   void RunIfRoomy(store::Txn txn, std::function<void(absl::StatusOr<store::TxnResult>)> done);
-  void ExplainStepBack(store::Revision seen, std::function<void(absl::Status)> done);
+  void ExplainStepBack(store::Revision seen, size_t behind, std::function<void(absl::Status)> done);
   absl::Status StartAgain();
   void NoteOutcome(const absl::Status& status);
 

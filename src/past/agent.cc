@@ -27,6 +27,7 @@ constexpr size_t kMostJobs = 64;
 constexpr size_t kMostBytesOfAnswers = 12 * kMostGroupBytes;  // Past it, no other is begun.
 constexpr Nanos kLongestSealWait = 4 * kSecond;
 constexpr Nanos kTableLife = 60 * kSecond;
+constexpr size_t kTableRoomParts = 4;  // While open questions hold over one, none unpacks more.
 constexpr size_t kUnpackedGrowth = 4;  // Of a table's bytes, roughly.
 
 bool IsValid(const protocol::AskRecording& ask) {
@@ -266,13 +267,20 @@ void Agent::Rest(bool rests) {
 // Of those whose windows are written and judged, the one that has had the fewest turns.
 std::shared_ptr<Agent::Job> Agent::NextJob() const {
   size_t bytes = 0;
-  for (const auto& job : jobs_) bytes += job->group_bytes;
+  size_t table_bytes = 0;
+  for (const auto& job : jobs_) {
+    bytes += job->group_bytes;
+    table_bytes += job->table_bytes;
+  }
+  // What a table takes shows only once it is unpacked.
+  const bool may_unpack = table_bytes <= options_->most_table_bytes / kTableRoomParts;
   const Window overdue = (environment_.Now() - kLongestSealWait) / options_->place.window_length;
   std::shared_ptr<Job> next;
   for (const auto& job : jobs_) {
     const bool is_judged = confirming_ == 0 && !judge_.IsOpen(job->end - 1);
     const bool is_ready = (last_written_ >= job->end - 1 && is_judged) || overdue >= job->end;
-    const bool may_go = job->turns > 0 || (is_ready && bytes < kMostBytesOfAnswers);
+    const bool has_room = bytes < kMostBytesOfAnswers && (may_unpack || job->packed_bytes == 0);
+    const bool may_go = job->turns > 0 || (is_ready && has_room);
     if (!job->answered && may_go && (!next || job->turns < next->turns)) next = job;
   }
   return next;
@@ -304,11 +312,12 @@ void Agent::EndTurn(const std::shared_ptr<Job>& job, const absl::StatusOr<bool>&
   ++job->turns;
   job->windows_read = job->answer->windows_read();
   job->group_bytes = job->answer->Bytes();
+  job->table_bytes = job->answer->BytesOfTables();
   const bool is_wanted = std::ranges::count(jobs_, job) > 0;
   if (is_wanted && is_done.ok() && !*is_done) return;
   const std::unique_ptr<Answer> answer = std::move(job->answer);
   job->answered = environment_.Steady();
-  job->group_bytes = 0;
+  job->group_bytes = job->table_bytes = 0;
   HoldTables(answer->TakeTables());
   if (!is_wanted) return;
   protocol::RecordingReport report{job->id, is_done.ok() ? State::kDone : State::kFailed};

@@ -77,6 +77,7 @@ class Agent final : public switches::Recorder {
     int64_t turns = 0;
     int64_t windows_read = 0;
     size_t group_bytes = 0;
+    size_t table_bytes = 0;
   };
 
   void PassOnVerdicts();

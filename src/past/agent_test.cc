@@ -306,6 +306,18 @@ TEST_F(AgentTablesTest, TakesNoMoreWhileOthersWaitToBeUnpacked) {
   EXPECT_TRUE(Checked(Edit(1)).at(0).IsExact()) << "one question's tables always fit";
 }
 
+TEST_F(AgentTablesTest, UnpacksNoMoreWhileAnOpenQuestionHoldsLargeOnes) {
+  StartWithRoomFor(4 * (Edit(1).tables.at(0)->packed().size() + 1));
+  Play(100, 10);
+  switches_[1].environment->SetOffloadTime(30 * kMillisecond);
+  Open({.query = Edit(1), .total = true});
+  const std::shared_ptr<Inquiry> costly = inquiry_;
+  time_.RunFor(kSecond);
+  const Nanos asked = time_.Now();
+  EXPECT_TRUE(Checked(Edit(2), window_ - 1).at(0).IsExact());
+  EXPECT_GT(time_.Now() - asked, kSecond);
+}
+
 TEST_F(AgentTest, GivesUpAQuestionThatIsNotRepeated) {
   Start(/*samples_per_window=*/1'000);
   Play(1, 500);

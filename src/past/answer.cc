@@ -95,6 +95,12 @@ void Answer::FinishSpan(const Pass& pass, int64_t span) {
   has_strays_ = is_unchecked_ = false;
 }
 
+size_t Answer::BytesOfTables() const {
+  size_t bytes = 0;
+  for (const query::TableRef& table : tables_) bytes += table->BytesInMemory();
+  return bytes;
+}
+
 size_t Answer::Bytes() const {
   size_t bytes = 0;
   for (const Groups& groups : groups_) bytes += groups.bytes();

@@ -34,7 +34,8 @@ class Answer {
   absl::StatusOr<bool> Continue(Nanos turn, std::vector<Verdict> verdicts);
 
   int64_t windows_read() const { return passes_.empty() ? 0 : read_ / std::ssize(passes_); }
-  size_t Bytes() const;  // Of its groups.
+  size_t Bytes() const;          // Of its groups.
+  size_t BytesOfTables() const;  // That it has unpacked, or was given.
   std::vector<query::TableRef> TakeTables() { return std::move(tables_); }
   std::vector<protocol::RecordedScan> TakeScans() { return std::move(reported_); }
 

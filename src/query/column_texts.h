@@ -23,6 +23,9 @@ class ColumnTexts {
   // Appends the code of each cell that was added since the last call.
   void Encode(std::vector<uint32_t>& codes);
 
+  // Frees the memory that only encoding needs.
+  void EndEncoding() { entries_ = decltype(entries_)(); }
+
   size_t size() const { return known_.places.size(); }
   std::string_view operator[](size_t code) const { return known_[code]; }
   uint32_t FirstLineOf(size_t code) const { return known_.places[code].line; }

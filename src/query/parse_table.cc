@@ -3,6 +3,7 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include <algorithm>
 #include <boost/sort/block_indirect_sort/block_indirect_sort.hpp>
@@ -28,6 +29,7 @@ constexpr double kExactInDouble = 1e15;
 constexpr size_t kRowsWorthAThread = 20'000;
 constexpr size_t kMostColumnThreads = 4;
 constexpr size_t kRowsEncodedAtOnce = 1 << 16;
+constexpr size_t kBytesWorthATrim = 256 << 20;
 constexpr size_t kLongestPrefixText = 49;
 constexpr size_t kCellsEncodedAtOnce = 1 << 19;
 
@@ -108,6 +110,7 @@ class ColumnReader {
   void AddAgain() { texts_.AddAgain(); }
   void Reserve(size_t rows) { column_.codes.reserve(rows); }
   void Encode() { texts_.Encode(column_.codes); }
+  void EndEncoding() { texts_.EndEncoding(); }
 
   // Of what is encoded, and without texts.
   size_t BytesOfValues() const { return texts_.size() * sizeof(Value); }
@@ -380,6 +383,13 @@ struct FinishedColumn {
 
 std::vector<FinishedColumn> FinishColumns(const std::string& path, size_t key_count, size_t rows,
                                           std::vector<ColumnReader> readers) {
+  size_t bytes = 0;
+  for (ColumnReader& reader : readers) {
+    bytes += reader.BytesOfValues();
+    reader.EndEncoding();
+  }
+  // The allocator would keep that memory, as the values come in larger pieces.
+  if (bytes > kBytesWorthATrim) malloc_trim(0);
   std::vector<FinishedColumn> all(readers.size());
   const auto finish = [&](size_t i, size_t /*thread*/) {
     if (i < key_count) {

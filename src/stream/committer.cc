@@ -227,6 +227,8 @@ void Committer::Conclude(const std::map<std::string, store::Cursor>& moves,
     if (committed) results_.NoteCommit(query, cursor);
     for (auto& [window, held] : queue.results) {
       if (window > cursor.last) break;
+      // After a call that failed, the commit is as likely to be a successor's.
+      if (committed) log_.NoteCommitted(held.finished);
       held.maybe_committed |= committed || !result.ok() || result->repeated;
       lost_a_race |= !results_.Stands(held.finished.pending);
     }
@@ -246,7 +248,6 @@ void Committer::AddFocus(Window window, std::vector<program::Focus> focus) {
 
 void Committer::NoteNews(Finished& finished) {
   const Pending& pending = finished.pending;
-  log_.NoteCommitted(finished);
   timeline_.NoteCommitted(pending, finished.exact);
   News& news = NewsOf(pending.window);
   news.entries.push_back({pending.query->name, pending.query->version, std::move(finished.usage),

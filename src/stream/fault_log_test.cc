@@ -10,6 +10,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
+using testing::Not;
 
 class FaultLogTest : public Rig {
  protected:
@@ -62,6 +63,18 @@ TEST_F(FaultLogTest, BothNodesTellOfABrokenLink) {
   time_.RunFor(10 * kWindow);
   EXPECT_THAT(Lines(), ElementsAre(HasSubstr("leaving results to other stream nodes"),
                                    HasSubstr("it lacks switches")));
+}
+
+// It cannot tell whether its commits failed, and finds the cursors moved on when it is back.
+TEST_F(FaultLogTest, ANodeThatWasCutOffTellsOfNoResultThatLost) {
+  StartWith(2);
+  Host& host = hosts_[0];
+  host.cut_from_switches = host.cut_from_peers = host.store_down = true;
+  time_.RunFor(6 * kWindow);
+  host.cut_from_switches = host.cut_from_peers = host.store_down = false;
+  time_.RunFor(4 * kWindow);
+  EXPECT_THAT(Lines(), Contains(HasSubstr("taking over")));
+  EXPECT_THAT(Lines(), Not(Contains(HasSubstr("naming"))));
 }
 
 TEST_F(FaultLogTest, AStoreThatComesAndGoesDoesNotFillTheLog) {

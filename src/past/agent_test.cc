@@ -218,6 +218,17 @@ TEST_F(AgentTest, AnAlertKeepsItsVictimsPart) {
             std::string(42, '~'));
 }
 
+TEST_F(AgentTest, ASwitchThatHearsNoPlannerForgetsItsVictimsAfterTenMinutes) {
+  Start(/*samples_per_window=*/64);
+  Play(1, 64);
+  for (uint32_t s = 0; s < kSwitches; ++s) Tell(s, protocol::KeepRecorded{{"198.51.100.0/24"}});
+  Play(210, 64);
+  for (uint32_t s = 0; s < kSwitches; ++s) {
+    for (const fs::path& file : FilesOf(s, "dense")) fs::remove(file);
+  }
+  EXPECT_EQ(Outcomes(), std::string(181, '=') + std::string(30, '~'));
+}
+
 TEST_F(AgentTest, AStartWithAClockThatIsBehindDeletesNothing) {
   Start(/*samples_per_window=*/1'000);
   Play(4, 500);

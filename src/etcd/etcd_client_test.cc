@@ -9,6 +9,7 @@
 #include "etcd/etcd_admin.h"
 #include "etcd/etcd_store.h"
 #include "etcd/test_member.h"
+#include "store/change_key.h"
 
 namespace needlepoint::etcd {
 namespace {
@@ -187,6 +188,40 @@ TEST_F(EtcdClientTest, OneMemberThatIsBehindIsNoRestore) {
     ASSERT_FALSE(IsRestoredStore(read_at(revisions)));
   }
   EXPECT_TRUE(IsRestoredStore(read_at({7, 7, 7})));
+}
+
+TEST_F(EtcdClientTest, AChangeThatOneMemberAloneHasTakenIsNotAcknowledged) {
+  constexpr store::Revision kRevision = 7;
+  const auto answer = [](const FakeMember::Caller& caller, const auto& write_rest) {
+    std::string message;
+    protozero::pbf_writer out(message);
+    protozero::pbf_writer(out, 1).add_int64(3, kRevision);
+    write_rest(out);
+    caller->SendMessage(message);
+    caller->EndCall();
+  };
+  std::string others_have;
+  for (FakeMember& member : members_) {
+    member.script[TxnCall({}).target] = [&](const auto& caller) {
+      answer(caller, [](protozero::pbf_writer& out) { out.add_bool(2, true); });
+    };
+    member.script[PageCall({}).target] = [&](const auto& caller) {
+      answer(caller, [&](protozero::pbf_writer& out) {
+        protozero::pbf_writer pair(out, 2);
+        pair.add_int64(3, kRevision);
+        pair.add_bytes(5, others_have);
+      });
+    };
+  }
+  EtcdStore store(loop_, endpoints_);
+  const auto change = [&] {
+    return loop_.Await<absl::StatusOr<store::TxnResult>>(
+        [&](auto done) { store.Run({.then = {store::Put(store::kChangeKey, "ours")}}, done); });
+  };
+  others_have = "another";
+  EXPECT_TRUE(absl::IsUnavailable(change().status()));
+  others_have = "ours";
+  EXPECT_TRUE(change().value().succeeded);
 }
 
 // One member, which has the faults that etcd 3.4.23 has.

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "etcd/etcd_witness.h"
+#include "store/change_key.h"
 #include "store/keys.h"
 #include "store/result_log.h"
 
@@ -28,6 +30,14 @@ constexpr char kNoRoom[] = "the store has no room for results";
 bool PutsAResult(const store::Operation& operation) {
   return operation.kind == store::Operation::Kind::kPut &&
          operation.range.first.starts_with(store::kResults.prefix);
+}
+
+std::optional<std::string> ChangeIn(const store::Txn& txn) {
+  for (const store::Operation& step : txn.then) {
+    if (step.kind == store::Operation::Kind::kPut && step.range.first == store::kChangeKey)
+      return step.value;
+  }
+  return std::nullopt;
 }
 
 bool HasDamage(const std::vector<store::Entry>& entries) {
@@ -291,27 +301,32 @@ void EtcdStore::Run(store::Txn txn, std::function<void(absl::StatusOr<store::Txn
     }
     done(std::move(result));
   };
-  Call(TxnCall(txn), 0, std::move(answered));
+  Call(TxnCall(txn), 0, ChangeIn(txn), std::move(answered));
 }
 
-void EtcdStore::Call(net::HttpRequest request, size_t refused,
+void EtcdStore::Call(net::HttpRequest request, size_t refused, std::optional<std::string> change,
                      std::function<void(absl::StatusOr<store::TxnResult>)> done) {
-  client_.Call(std::move(request), [this, refused, done = std::move(done)](
-                                       absl::StatusOr<EtcdClient::Answer> answer) {
-    NoteOutcome(answer.status());
-    if (!answer.ok()) return done(answer.status());
-    absl::StatusOr<store::TxnResult> read = ReadTxnResult(answer->reply);
-    if (!read.ok()) return done(read.status());
-    if (refused + 1 < client_.size() && std::ranges::any_of(read->entries, HasDamage)) {
-      client_.Avoid(answer->member);
-      return Call(std::move(answer->request), refused + 1, done);
-    }
-    read->repeated = answer->repeated || refused > 0;
-    for (std::vector<store::Entry>& entries : read->entries) {
-      for (store::Entry& entry : entries) checksums_.RemoveFrom(entry);
-    }
-    done(std::move(read));
-  });
+  client_.Call(
+      std::move(request), [this, refused, change = std::move(change),
+                           done = std::move(done)](absl::StatusOr<EtcdClient::Answer> answer) {
+        NoteOutcome(answer.status());
+        if (!answer.ok()) return done(answer.status());
+        absl::StatusOr<store::TxnResult> read = ReadTxnResult(answer->reply);
+        if (!read.ok()) return done(read.status());
+        if (refused + 1 < client_.size() && std::ranges::any_of(read->entries, HasDamage)) {
+          client_.Avoid(answer->member);
+          return Call(std::move(answer->request), refused + 1, change, done);
+        }
+        read->repeated = answer->repeated || refused > 0;
+        for (std::vector<store::Entry>& entries : read->entries) {
+          for (store::Entry& entry : entries) checksums_.RemoveFrom(entry);
+        }
+        if (!change || !read->succeeded) return done(std::move(read));
+        FindWitness(client_, answer->member, {store::kChangeKey, *change, read->revision},
+                    [done, result = *read](const absl::Status& seen) {
+                      seen.ok() ? done(result) : done(seen);
+                    });
+      });
 }
 
 // etcd logs a transaction whole even if its conditions fail, so results wait for room by reading.

@@ -25,6 +25,7 @@ bool IsRestoredStore(const absl::Status& status);
 // and its owner must start again from nothing. So it does if all members' revisions go back.
 //
 // A record whose checksum fails is read from another member. If all have it so, its value is empty.
+// An operator's change succeeds only if a second member has it too, or no other answers.
 //
 // It must outlive the running of its loop.
 class EtcdStore : public store::Store {
@@ -48,8 +49,9 @@ class EtcdStore : public store::Store {
  private:
   class Watch;
 
-  // `refused` is how many members have answered it with a damaged record.
-  void Call(net::HttpRequest request, size_t refused,
+  // `refused` is how many members have answered it with a damaged record. `change` is what it
+  // puts at store::kChangeKey, if anything.
+  void Call(net::HttpRequest request, size_t refused, std::optional<std::string> change,
             std::function<void(absl::StatusOr<store::TxnResult>)> done);
   // Removes the read of the epoch from the result.
   absl::Status TakeEpoch(store::TxnResult& result);

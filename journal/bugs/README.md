@@ -24,6 +24,9 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [Ranges under unusual headings matched one address each](unmarked-ranges.md)
 - [After a restore, the past lacked a switch that had joined since the backup](restore-drops-switch-from-past.md)
 - [A silent line card's flood was ruled out](silent-line-card-clears-alert.md)
+- [Transit counts twice during the upgrade from 0.8.0](upgrade-hides-transit.md)
+- [A doubled mirror was exact if its copies were late, or in a flood](late-live-copies.md)
+- [The wider range won in a table with several keys](ranges-beside-another-key.md)
 
 ## Lost data
 
@@ -34,6 +37,7 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [In an upgrade, a refused start came after its end](upgrade-posts-start-after-end.md)
 - [One failed write after a restore leaves PostgreSQL's future rows](database-blip-keeps-future-rows.md)
 - [`query add` and `apply` overwrote another operator's edit without a word](add-overwrites-edit.md)
+- [A flipped bit in a cursor makes one etcd member acknowledge a change alone](flipped-cursor-loses-change.md)
 
 ## Attacks that raise no alert, or the wrong one
 
@@ -48,12 +52,14 @@ A title describes the bug as it was found, so what is left is often much less. [
 - [The example blocker gives a group's small victim another's rule](blocker-gives-victim-anothers-rule.md)
 - [A total by customer never alerted before the close](customer-totals-never-early.md)
 - [A sum by customer had no upper bound beside a router](usage-by-customer-unbounded.md)
+- [Noticed transit mutes a flood that is spread over switches](transit-mutes-spread-flood.md)
 
 ## Stops and crashes
 
 - [A zone that lost its links one by one took the store with it](zone-lost-link-by-link.md)
 - [After two failures close together, the store waits](two-store-failures.md)
 - [A switch that was out at the backup stayed out after the restore](restore-strands-returner.md)
+- [Four dry runs with the largest tables took a planner past 3 GB](two-tables-fill-planner.md)
 
 ## Late results
 

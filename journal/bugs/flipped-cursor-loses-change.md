@@ -10,7 +10,9 @@
 
 **Test.** `EtcdClientTest.OneMemberThatIsBehindIsNoRestore`.
 
+**A second fix.** With that alone, 13 flips still lost one acknowledged query, as a node that uses the damaged member all along sees nothing wrong. A change now succeeds only once a second member shows its record at the same revision, and otherwise the client gets 503 and repeats it. That costs each change one more read. `EtcdClientTest.AChangeThatOneMemberAloneHasTakenIsNotAcknowledged` shows it.
+
 ## Still open
 
-A node that was using the damaged member all along sees nothing wrong. After 13 flips with that fix, one acknowledged query was gone, and `watch` skipped one window and repeated another.
-The values are a few dozen bytes, and most are written again in every window. A cure would confirm each change at a second member, or give up conditions on values.
+The tester's script still exits with 1. In 12 flips with both fixes no query was lost, but `watch` skipped windows three times, and once all nodes took the store for restored. Results, watches and the answer to a repeated request are not confirmed at a second member, nor is a change if no other member answers in time.
+The values are a few dozen bytes, and most are written again in every window. A cure would give up conditions on values, as a condition on a revision reads far fewer bytes.

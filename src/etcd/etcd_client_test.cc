@@ -10,6 +10,7 @@
 #include "etcd/etcd_store.h"
 #include "etcd/test_member.h"
 #include "store/change_key.h"
+#include "store/keys.h"
 
 namespace needlepoint::etcd {
 namespace {

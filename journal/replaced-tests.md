@@ -291,3 +291,10 @@ Since then it [times the pauses by its promptest result](bugs/tests-on-a-busy-ho
 | The tutorials | The first runs on a real disk, and CI stops if `ip`, `tshark` or `gobgpd` is missing. |
 
 The history's tests stay on a tmpfs, as their windows last one second and they would share the disk with the fault tests. Planning is the same at levels 3 and 4, and the mixed seeds run at both.
+
+## Two checks that became weaker in 0.9.0
+
+Both were reviewed by models that did not write them, and both are still to be made as strict again.
+
+- **`RealExportersTest` is weaker on a host that stalls.** If its sender was ever 20 ms late, it skips the check of the bounds' full width, which happened in 8 of 16 runs beside load. It then also forgives a row of up to 100 packets for the victim in the window after the flood, which is the open bug of delayed samples. On a calm host it asks for two narrow windows of four, where it asked for two given ones. `src/sampled/lag_test.cc` holds the width in virtual time. The alert's end may come six windows later if counters are awaited.
+- **The fault checker demands no `end` during an outage that a leader may be unable to date,** as in a query's first window. It is stricter than before about ends that come too early.

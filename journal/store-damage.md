@@ -21,5 +21,5 @@
 ## Costs
 
 - Each record has 15 more bytes.
-- A member rejoins later, by the time that it takes to read the store once more. Two members serve meanwhile. That was not measured for a large store.
+- A member rejoins later, by the time that it takes to read the store once more. Two members serve meanwhile. With a store of 250 MB on one busy host, a member rejoined in 7 s, and a guard's memory peaked at 1 GB, probably from pages of large records. Nothing larger was measured.
 - Each guard reads up to 1 MB a second from its own member, and 100 kB from another.

@@ -14,5 +14,5 @@
 
 ## Still open
 
-The tester's script still exits with 1. In 12 flips with both fixes no query was lost, but `watch` skipped windows three times, and once all nodes took the store for restored. Results, watches and the answer to a repeated request are not confirmed at a second member, nor is a change if no other member answers in time.
+The tester's script still exits with 1. In 12 flips with both fixes no query was lost, but `watch` skipped windows three times, and once all nodes took the store for restored. Nor was one lost in 36 more, where the script looked only for that. Results, watches and the answer to a repeated request are not confirmed at a second member, nor is a change if no other member answers in time.
 The values are a few dozen bytes, and most are written again in every window. A cure would give up conditions on values, as a condition on a revision reads far fewer bytes.

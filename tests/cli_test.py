@@ -406,8 +406,9 @@ class DeploymentTest(ClusterTestCase):
         file = self.folder / "site" / "cluster.toml"
         inputs = ["--scenario", DEMO, "--windows", 3]
         placement = [
-            f"--{role}-hosts={','.join(hosts)}" for role in ("switch", "stream", "planner", "etcd")
+            f"--{role}-hosts={','.join(hosts)}" for role in ("switch", "stream", "planner")
         ]
+        placement.append(f"--etcd-hosts={hosts[0]}")
         needlepoint("init", "--out", file, *inputs, *placement).check_returncode()
         for host in hosts:
             self.background("host", "--cluster", file, "--name", host, "--dir", self.folder / host)
